@@ -27,6 +27,8 @@ type deliveries struct {
 	outgoing, answered []*delivery
 	// returned are its owners' own, with their responses.
 	returned []*delivery
+	// heard is how many changes of owner the node knew of when the lane last looked at its locks.
+	heard uint64
 }
 
 func (l *lane) queueDelivery(body *api.Delivery, from *owner.Owner) {
@@ -47,6 +49,10 @@ func (ds *deliveries) len() int { return len(ds.outgoing) + len(ds.answered) + l
 
 func (l *lane) collectDeliveries() {
 	ds := &l.deliveries
+	if count := l.core.news.Count(); count != ds.heard {
+		ds.heard = count
+		l.shards.Owners.ReviewLocks()
+	}
 	for _, d := range ds.outgoing {
 		l.core.arrive(&d.call)
 	}
@@ -68,3 +74,6 @@ func (l *lane) returnDeliveries() {
 	}
 	l.deliveries.returned = emptied(l.deliveries.returned)
 }
+
+// termOf may be called by any lane.
+func (c *Core) termOf(shard uint32) uint64 { return c.slots[shard].router.Hint().Term }

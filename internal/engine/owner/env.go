@@ -46,6 +46,8 @@ type Env struct {
 	Shards int
 	// Superseded reports whether a shard has had a forced recovery or a restore since a term.
 	Superseded func(shard uint32, term uint64) bool
+	// TermOf returns the latest term of a shard that this node has heard of, or 0.
+	TermOf func(shard uint32) uint64
 	// Deliver takes a delivery to its target, and later calls from.Delivered on this goroutine.
 	Deliver func(d *api.Delivery, from *Owner)
 	// Delay is how long this node has lately taken to log an entry.
@@ -77,6 +79,8 @@ type Env struct {
 
 	// lastAttempt is the number of the latest attempt at a write with parts.
 	lastAttempt uint64
+	// withParts has the owners that have had to do with such writes.
+	withParts []*Owner
 
 	ownerships uint64
 	warmUps    int

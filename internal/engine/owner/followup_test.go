@@ -17,6 +17,7 @@ import (
 func (r *rig) catchDeliveries(shards int) *[]*api.Delivery {
 	var sent []*api.Delivery
 	r.env.Shards, r.env.Superseded = shards, func(uint32, uint64) bool { return false }
+	r.env.TermOf = func(uint32) uint64 { return 0 }
 	r.env.Deliver = func(d *api.Delivery, _ *owner.Owner) { sent = append(sent, d) }
 	return &sent
 }

@@ -248,6 +248,7 @@ func (o *Owner) Resign() []*call.Call {
 	o.resigned = true
 	o.leaveRoom()
 	o.dropSweep()
+	o.env.withParts = slices.DeleteFunc(o.env.withParts, func(other *Owner) bool { return other == o })
 	if o.followUps.known() {
 		o.followUps.source.queue.Close()
 	}

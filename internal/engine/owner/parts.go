@@ -12,15 +12,20 @@ import (
 	"github.com/parcelwise/waybill/internal/storage/state"
 )
 
-// Package lock has the rules for a write with parts. An owner has three roles in them. As a home, it makes attempts and
-// decides (parts_home.go), and then queues the ends of the locks (parts_ends.go). As a part's shard, it votes and takes
-// ends (parts_vote.go), and keeps other calls away from the locked records meanwhile (parts_locks.go).
+// Package lock has the rules for a write with parts. An owner has three roles in them. As a home, it gets the votes (parts_attempt.go),
+// decides (parts_home.go), and then queues the ends of the locks (parts_ends.go). As a part's shard, it votes and takes ends (parts_vote.go).
+// Meanwhile it keeps the locks (parts_locks.go), has other calls wait for them (parts_waiters.go), and asks their homes about them (parts_asks.go).
 
-// isOverdue reports whether an attempt, a lock or a commit that began at a time has lasted far longer than a sound one does.
-func (o *Owner) isOverdue(since time.Duration) bool { return o.env.Now.Mono-since >= o.lockTime() }
+// patience is how long another shard may say nothing before that counts against it, and clients are told LOCKED.
+// It ends no attempt and no lock. It is a second, or longer while this node is slow itself.
+func (o *Owner) patience() time.Duration { return timeout.Scaled(time.Second, o.env.Delay) }
 
-// lockTime is a second, or longer while this node is slow. No write with parts could otherwise end on slow disks.
-func (o *Owner) lockTime() time.Duration { return timeout.Scaled(time.Second, o.env.Delay) }
+func (o *Owner) isOverdue(since time.Duration) bool { return o.env.Now.Mono-since >= o.patience() }
+
+// isEnding reports whether a task that waits must be told so now. TIMED_OUT would send its client to another node.
+func (o *Owner) isEnding(t *task) bool {
+	return !t.answered() && t.call.Deadline-o.env.Now.Mono < timeout.ToFinish
+}
 
 // parts is what an owner knows of writes with parts, pending entries included. It is complete once the follow-ups are known.
 type parts struct {
@@ -33,6 +38,7 @@ type parts struct {
 func (o *Owner) needParts() *parts {
 	if o.parts == nil {
 		o.parts = &parts{home: newHome(o), ends: newEnds(o), locks: newLocks(o)}
+		o.env.withParts = append(o.env.withParts, o)
 	}
 	return o.parts
 }
@@ -66,8 +72,9 @@ func (p *parts) tick() {
 
 // setAside lets a task wait for other shards without holding a place in admission, where it could keep out the very
 // prepare or commit that it waits for. If too many tasks wait so, it answers the task and returns false.
-func (o *Owner) setAside(t *task) (waits bool) {
-	if o.env.Limits.Reached(limit.AsideCalls, o.tasks.aside) {
+// The fellows that wait for the same thing count twice, so they leave as many places as they take.
+func (o *Owner) setAside(t *task, fellows int) (waits bool) {
+	if o.env.Limits.Reached(limit.AsideCalls, o.tasks.aside+fellows) {
 		o.answer(t, api.Refusal(api.Cause_OVERLOADED, "too many calls are waiting for writes with parts"))
 		return false
 	}

@@ -159,7 +159,7 @@ func (o *Owner) awaitsCommits(t *task) bool {
 		return true
 	}
 	write := o.parts.ends.unfinished[writeID{t.call.Brief().ClientID, t.call.Brief().Seq}]
-	if write != nil && o.setAside(t) {
+	if write != nil && o.setAside(t, len(write.others)) {
 		write.others = append(slices.DeleteFunc(write.others, (*task).answered), t)
 	}
 	return write != nil

@@ -34,11 +34,10 @@ func (ls *locks) takePrepare(t *task, d *api.Delivery) {
 	held := ls.on(wanted.KeyHash)
 	switch {
 	case held != nil && held.Lock != wanted:
-		ls.contest(held, wanted)
 		ls.awaitTurn(t, held, wanted)
 	case held == nil && ls.isFullFor(d.Source):
 		o.answer(t, api.Refusal(api.Cause_OVERLOADED, "the shard has too many locks"))
-	case !o.HasRoom():
+	case held == nil && !o.HasRoom():
 		o.awaitRoom(t)
 	default:
 		ls.vote(t, d.Prepare.FollowUp, wanted)
@@ -54,16 +53,39 @@ func (ls *locks) vote(t *task, part *api.FollowUp, wanted lock.Lock) {
 	}
 	o.eraseIfExpired(head)
 	o.inOneEntry(func() {
-		done := &api.Delivered{Time: o.open().times.Time}
-		if effect, err := o.evaluatePart(head, part); err != nil {
+		done := new(api.Delivered)
+		response := &api.Response{Response: &api.Response_Delivered{Delivered: done}}
+		effect, err := o.evaluatePart(head, part)
+		if err != nil {
+			// A "no" waits for a commit too. It may rest on pending writes, or come from an owner that has been deposed.
 			done.FailedOp, done.Current = o.env.evaluator.Failure(head.latest, o.env.packedOps)
-		} else {
-			done.Vote = lock.Vote(call.DecodeAnswer(effect.Answer).Results)
-			ls.take(wanted)
+			done.Time = o.open().times.Time
+			o.replyOnCommit(t, response)
+			return
 		}
-		// A "no" waits for a commit too. It may rest on pending writes, or come from an owner that has been deposed.
-		o.replyOnCommit(t, &api.Response{Response: &api.Response_Delivered{Delivered: done}})
+		done.Vote = lock.Vote(call.DecodeAnswer(effect.Answer).Results)
+		held := ls.on(wanted.KeyHash)
+		if held == nil {
+			held = ls.take(wanted)
+		}
+		ls.replyWhenLocked(t, held, response)
 	})
+}
+
+// replyWhenLocked gives a "yes" once the lock's own entry has committed. A copy of the prepare needs no further
+// commit, since only its home can end that lock. So a vote arrives even if a commit takes longer than a call lasts.
+func (ls *locks) replyWhenLocked(t *task, held *heldLock, response *api.Response) {
+	o, done := ls.owner, response.GetDelivered()
+	if held.entry <= o.pending.applied {
+		done.Time = o.applied.Times.Time
+		o.reply(t, response)
+		return
+	}
+	if held.voter != nil {
+		o.answer(held.voter, renewedAnswer(0))
+	}
+	taken := o.pending.numbered(held.entry)
+	done.Time, held.voter, taken.replies = taken.times.Time, t, append(taken.replies, reply{t, response})
 }
 
 // evaluatePart leaves the operations in Env.packedOps.

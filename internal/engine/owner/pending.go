@@ -123,6 +123,9 @@ func (o *Owner) Applied() {
 	for _, r := range e.replies {
 		o.reply(r.task, r.response)
 	}
+	if o.parts != nil {
+		o.parts.locks.applied()
+	}
 	if e.queued != 0 {
 		o.followUps.source.queue.Commit(e.queued)
 		o.followUps.source.send()

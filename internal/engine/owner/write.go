@@ -42,7 +42,11 @@ func (o *Owner) judge(t *task) {
 		}
 	}
 
-	switch verdict := o.env.Policy.Judge(attempt, times, found); verdict {
+	verdict := o.env.Policy.Judge(attempt, times, found)
+	if o.parts != nil && brief.Kind == call.WriteWith && (verdict == once.Expired || verdict == once.Superseded) {
+		o.parts.home.shutOut(brief)
+	}
+	switch verdict {
 	case once.Expired:
 		answer := once.ExpiredWith(found.Record, brief.Fingerprint)
 		once.Refill(answer.Original, opsOf(brief))

@@ -25,18 +25,18 @@ var plantedPartBugs = []plantedBug{
 	},
 	{
 		name: "vote-without-its-time", breaks: WholeCuts, seeds: FollowUpSeeds + partSeeds,
-		file: "engine/owner/parts_home.go",
+		file: "engine/owner/parts_attempt.go",
 		old:  "o.notBefore = max(o.notBefore, done.Time)", new: "",
 	},
 	{
 		name: "vote-before-its-commit", breaks: AllOrNothing, seeds: FollowUpSeeds + partSeeds,
 		file: "engine/owner/parts_vote.go",
-		old:  "o.replyOnCommit(t,", new: "o.reply(t,",
+		old:  "held.entry <= o.pending.applied", new: "true",
 	},
 	{
 		name: "ask-keeps-the-attempt", breaks: AllOrNothing, seeds: FollowUpSeeds + partSeeds,
-		file: "engine/owner/parts_home.go",
-		old:  "a != nil && name.Term == o.applied.Term", new: "a != nil && name.Term != o.applied.Term",
+		file: "engine/owner/parts_attempt.go",
+		old:  "h.byLock[name]; p == nil {", new: "h.byLock[name]; p == nil || isNeeded {",
 	},
 	{
 		name: "release-frees-any-lock", breaks: AllOrNothing, seeds: FollowUpSeeds + partSeeds,
@@ -50,7 +50,7 @@ var plantedPartBugs = []plantedBug{
 	},
 	{
 		name: "read-passes-a-pending-end", breaks: AllOrNothing, seeds: FollowUpSeeds + partSeeds,
-		file: "engine/owner/parts_locks.go",
+		file: "engine/owner/parts_waiters.go",
 		old:  "o.parts.locks.records[key.Hash] != nil ||", new: "o.parts.locks.on(key.Hash) != nil ||",
 	},
 	{
@@ -80,8 +80,8 @@ var plantedPartBugs = []plantedBug{
 	},
 	{
 		name: "old-lock-never-asked-about", breaks: Liveness, seeds: FollowUpSeeds + partSeeds,
-		file: "engine/owner/parts_locks.go",
-		old:  "\t\tls.ask(held)\n\t\tfor", new: "\t\tfor",
+		file: "engine/owner/parts_asks.go",
+		old:  "if inDoubt || held.questioned {", new: "if false {",
 	},
 	{
 		name: "lockless-commit-not-listed", breaks: LossesListed, seeds: RecoveredFollowUpSeeds + partSeeds,

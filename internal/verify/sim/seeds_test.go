@@ -74,13 +74,17 @@ func (s *tally) String() string {
 
 // runSeeds runs seeds on all cores, for as long as each returns true.
 func runSeeds(first, count uint64, each func(seed uint64, result Result) bool) {
+	runEach(first, count, func(seed uint64) bool { return each(seed, Run(seed, nil)) })
+}
+
+func runEach(first, count uint64, run func(seed uint64) bool) {
 	var taken atomic.Uint64
 	var stop atomic.Bool
 	var workers sync.WaitGroup
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
 			for n := taken.Add(1); n <= count && !stop.Load(); n = taken.Add(1) {
-				if seed := first + n - 1; !each(seed, Run(seed, nil)) {
+				if !run(first + n - 1) {
 					stop.Store(true)
 				}
 			}
