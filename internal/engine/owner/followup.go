@@ -155,8 +155,8 @@ func (o *Owner) decidePrivate(t *task) {
 	case delivery.GetAsk() != nil:
 		o.needParts().home.takeAsk(t, delivery)
 	case delivery != nil:
-		if o.followUps.target.take(t, delivery); delivery.Ends {
-			o.needParts().locks.wake()
+		if o.followUps.target.take(t, delivery); o.parts != nil {
+			o.parts.locks.wake()
 		}
 	case len(targets) > 0:
 		o.followUps.source.reconcile(t, targets)

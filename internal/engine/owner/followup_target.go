@@ -38,6 +38,9 @@ func (tg *target) take(t *task, d *api.Delivery) {
 			o.logPrivate(followup.MarkKey(line), mark.Append(o.env.privateHead))
 		}
 		if finished {
+			if o.parts != nil {
+				o.parts.locks.unreserve(t)
+			}
 			// Even a copy waits for a commit, as the mark may be in a pending entry.
 			o.replyOnCommit(t, delivered(mark, o.open().times.Time))
 		}
@@ -115,6 +118,7 @@ func (tg *target) takeFollowUp(t *task, source uint32, encoded [][]byte) (done b
 	}
 	head, ok := o.head(codec.ViewString(queued.Key))
 	if o.meetsLock(t, head.id) {
+		o.parts.locks.reserve(t, encoded)
 		return false
 	}
 	if !ok {

@@ -115,4 +115,5 @@ func (ls *locks) tick() {
 		r.prepares = slices.DeleteFunc(r.prepares, func(p waitingPrepare) bool { return p.task.answered() })
 		r.attempts = slices.DeleteFunc(r.attempts, func(w waitingAttempt) bool { return w.attempt.ended })
 	}
+	ls.liftReservations()
 }

@@ -207,7 +207,7 @@ func (h *home) abandon(a *attempt, refusal *api.Answer) {
 	}
 }
 
-// shutOut follows a verdict on a write that lets no copy of it apply, and that records nothing.
+// shutOut follows a verdict that keeps a write from applying, and that records nothing. Any other copy of the write is judged again.
 func (h *home) shutOut(write *call.Brief) {
 	if a := h.attemptAt(write); a != nil {
 		h.abandon(a, nil)

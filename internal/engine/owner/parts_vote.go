@@ -35,6 +35,7 @@ func (ls *locks) takePrepare(t *task, d *api.Delivery) {
 	switch {
 	case held != nil && held.Lock != wanted:
 		ls.awaitTurn(t, held, wanted)
+	case held == nil && ls.isKeptOut(t, wanted):
 	case held == nil && ls.isFullFor(d.Source):
 		o.answer(t, api.Refusal(api.Cause_OVERLOADED, "the shard has too many locks"))
 	case held == nil && !o.HasRoom():

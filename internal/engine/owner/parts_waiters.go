@@ -43,8 +43,11 @@ func (w *waiters) older(write lock.Write, orSame bool) int {
 
 // wake gives the freed records to those who have waited: first to all writes and follow-ups, and then to the oldest prepare.
 func (ls *locks) wake() {
+	if ls.waking {
+		return
+	}
 	o, freed := ls.owner, ls.freed
-	ls.freed = nil
+	ls.freed, ls.waking = nil, true
 	for _, r := range freed {
 		writes, attempts := r.writes, r.attempts
 		r.writes, r.attempts = nil, nil
@@ -62,6 +65,8 @@ func (ls *locks) wake() {
 			o.resume(t)
 		}
 	}
+	ls.liftReservations()
+	ls.waking = false
 }
 
 // mayWait sets a client's call, or a delivery of follow-ups, aside for a lock. It answers the task instead if the lock may stay for long.

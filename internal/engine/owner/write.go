@@ -43,7 +43,7 @@ func (o *Owner) judge(t *task) {
 	}
 
 	verdict := o.env.Policy.Judge(attempt, times, found)
-	if o.parts != nil && brief.Kind == call.WriteWith && (verdict == once.Expired || verdict == once.Superseded) {
+	if o.parts != nil && brief.Kind == call.WriteWith && verdict != once.Fresh && verdict != once.Waiting {
 		o.parts.home.shutOut(brief)
 	}
 	switch verdict {

@@ -80,11 +80,11 @@ func runProgress(seed uint64, log io.Writer) Result {
 		w.runFor(2 * time.Second)
 		w.await(mendTime, w.unrest)
 		r := &race{world: w, owners: make([]*machine, shape.shards)}
-		slowest, farthest := pick(d, 0, 50*ms, 200*ms, 500*ms), pick(d, 0, 20*ms, 100*ms)
+		slowest, farthest := pick(d, 0, 0, 50*ms, 200*ms, 500*ms), pick(d, 0, 20*ms, 100*ms, 125*ms)
 		for i, m := range w.machines {
 			m.diskDelay = pick(d, 0, slowest/4, slowest, slowest)
 			for _, other := range w.machines[:i] {
-				late := pick(d, 0, farthest, farthest)
+				late := pick(d, 0, farthest, farthest, farthest)
 				w.network[m.id][other.id].late, w.network[other.id][m.id].late = late, late
 			}
 		}
@@ -103,7 +103,7 @@ func runProgress(seed uint64, log io.Writer) Result {
 func (r *race) run(withDeath bool) {
 	keys := r.shuffledKeys()
 	contested, private := keys[2:pick(r.dice, 4, 5, 7)], keys[:2]
-	for range pick(r.dice, 1, 3, 8) {
+	for range pick(r.dice, 1, 4, 12) {
 		r.keepWriting(contested, func(wr *write) {
 			if r.crossing = append(r.crossing, wr); len(r.crossing) == 1 {
 				r.oldestSince = r.now
@@ -111,7 +111,7 @@ func (r *race) run(withDeath bool) {
 		})
 	}
 	r.keepWriting(private, func(wr *write) { r.bystander, r.bystanderSince = wr, r.now })
-	length := 25 * r.commit
+	length := min(80*r.commit, time.Minute)
 	if withDeath {
 		victim := pick(r.dice, r.machines...)
 		r.after(r.dice.between(0, length/2), func() { victim.stop(pick(r.dice, killed, powerCut)) })

@@ -1,0 +1,172 @@
+package owner_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/client"
+	"github.com/parcelwise/waybill/internal/base/limit"
+	"github.com/parcelwise/waybill/internal/base/timeout"
+)
+
+// take removes the deliveries to the other shard that are wanted.
+func (r *partsRig) take(wanted func(*api.Delivery) bool) (taken []*api.Delivery) {
+	*r.waiting = slices.DeleteFunc(*r.waiting, func(d *api.Delivery) bool {
+		if d.Target == 1 && wanted(d) {
+			taken = append(taken, d)
+			return true
+		}
+		return false
+	})
+	return taken
+}
+
+func isPrepare(d *api.Delivery) bool { return d.Prepare != nil }
+
+func isAsk(d *api.Delivery) bool { return d.Ask != nil }
+
+func (r *partsRig) respond(d *api.Delivery, done *api.Delivered) {
+	r.owner.Delivered(d, &api.Response{Response: &api.Response_Delivered{Delivered: done}})
+	r.carry(anyDelivery)
+}
+
+// keepWaiting has the other shard say for a while that it has the open prepare, with so many older writes ahead. It returns the last copy.
+func (r *partsRig) keepWaiting(d time.Duration, ahead uint64) *api.Delivery {
+	open := r.take(isPrepare)[0]
+	for range d / timeout.Tick {
+		r.wait(timeout.Tick)
+		answer := api.Refusal(api.Cause_WAITING, "")
+		answer.Position = ahead
+		r.owner.Delivered(open, answer.Response())
+		r.carry(anyDelivery)
+		open = r.take(isPrepare)[0]
+	}
+	return open
+}
+
+// prepareBy returns a prepare from the other shard. A lower age makes its write older.
+func prepareBy(age uint64, key string) *api.Delivery {
+	d := prepareOf(key, client.Add("bags", 1))
+	d.Prepare.Seq, d.Prepare.Lock.Attempt = start-100+age, age
+	return d
+}
+
+func TestAnAttemptOutlastsItsClientsCallWhileItsShardsAnswer(t *testing.T) {
+	r := newPartsRig(t)
+	write := r.finished(r.send(addTo(1, keyB, keyA, deadKey)))
+	last := r.keepWaiting(3*timeout.Call, 0)
+	require.Equal(t, api.Cause_LOCKED, write.answer().Cause)
+	r.respond(last, &api.Delivered{Time: start, Vote: &api.PartResults{}})
+	require.EqualValues(t, 1, r.bagsIn(keyB))
+	require.EqualValues(t, 1, r.bagsIn(keyA))
+	require.EqualValues(t, 1, r.env.Stats.Attempts)
+	require.Zero(t, r.env.Stats.AttemptsWounded)
+}
+
+func TestAnAttemptBehindOlderWritesLeavesItsOtherRecordsFree(t *testing.T) {
+	r := newPartsRig(t)
+	r.finished(r.send(addTo(1, keyB, keyA, deadKey)))
+	last := r.keepWaiting(2*time.Second, 7)
+	require.EqualValues(t, 1, r.finished(r.send(addTo(2, keyA))).total())
+	r.respond(last, &api.Delivered{Time: start, Vote: &api.PartResults{}})
+	require.EqualValues(t, 2, r.bagsIn(keyA))
+}
+
+func TestAWriteThatExpiresDuringItsAttemptReleasesItsLocks(t *testing.T) {
+	r := newPartsRig(t)
+	write := r.finished(r.send(addTo(1, keyB, keyA, deadKey)))
+	r.pass(2 * window)
+	r.respond(r.take(isPrepare)[0], &api.Delivered{Time: start, Vote: &api.PartResults{}})
+	require.Equal(t, api.Outcome_EXPIRED, write.answer().Outcome)
+	require.NotNil(t, r.finished(r.readKey(keyA)).response.GetNotFound())
+}
+
+func TestANewOwnerAsksAtOnceAboutEachLock(t *testing.T) {
+	r := newPartsRig(t)
+	r.finished(r.deliver(prepareBy(1, keyA)))
+	r.applied.Private, r.applied.Locking = true, true
+	r.failOver(0)
+	r.settle()
+	asks := r.take(isAsk)
+	require.Len(t, asks, 1)
+	require.True(t, asks[0].Ends, "the question must spare an attempt that is alive")
+}
+
+func TestALockIsAskedAboutWhenItsHomeHasANewOwner(t *testing.T) {
+	r := newPartsRig(t)
+	r.finished(r.deliver(prepareBy(1, keyA)))
+	r.env.ReviewLocks()
+	require.Empty(t, r.take(isAsk))
+	r.env.TermOf = func(uint32) uint64 { return 2 }
+	r.env.ReviewLocks()
+	require.Len(t, r.take(isAsk), 1)
+}
+
+func TestOneRecordsQueueKeepsTheOldestAndLeavesRoomForOthers(t *testing.T) {
+	r := newPartsRig(t)
+	r.env.Limits.Set(limit.AsideCalls, 16)
+	r.finished(r.deliver(prepareBy(10, keyA)))
+	var waiting []*attempt
+	for age := range uint64(20) {
+		waiting = append(waiting, r.finished(r.deliver(prepareBy(40-age, keyA))))
+	}
+	for i, prepare := range waiting {
+		require.Equal(t, i < 18, prepare.response != nil, "only the two oldest have places")
+	}
+	require.Empty(t, r.take(isAsk))
+	require.EqualValues(t, 1, r.finished(r.send(addTo(50, keyB, keyC))).total())
+	require.Nil(t, r.finished(r.deliver(prepareBy(1, keyA))).response)
+	require.False(t, r.take(isAsk)[0].Ends)
+}
+
+func TestABusyRecordDoesNotMakeItsShardCountAsSilent(t *testing.T) {
+	r := newPartsRig(t)
+	r.finished(r.send(addTo(1, keyB, deadKey)))
+	r.owner.Delivered(r.take(isPrepare)[0], api.Refusal(api.Cause_LOCKED, "busy").Response())
+	r.settled(r.send(addTo(2, keyB, keyA, deadKey)))
+	require.Len(t, *r.waiting, 2)
+}
+
+func TestRetriesOfAWriteToAStuckRecordLockNothingElse(t *testing.T) {
+	r := newPartsRig(t)
+	r.finished(r.deliver(prepareBy(5, keyA)))
+	r.wait(time.Second)
+	r.wait(time.Second)
+	w := addTo(1, keyB, keyC, keyA)
+	require.Equal(t, api.Cause_LOCKED, r.finished(r.send(w)).answer().Cause)
+	retry := r.settled(r.send(w))
+	require.Equal(t, keyA, (*r.waiting)[len(*r.waiting)-1].Prepare.FollowUp.Key)
+	require.Len(t, *r.waiting, 2, "one question is open, and one prepare")
+	require.Equal(t, api.Cause_LOCKED, r.finished(retry).answer().Cause)
+}
+
+// followUpsTo returns the first delivery of follow-ups from the other shard. Each adds one to a record.
+func followUpsTo(keys ...string) *api.Delivery {
+	d := &api.Delivery{Source: 1}
+	for i, key := range keys {
+		queued := &api.QueuedFollowUp{Client: "clerk", Seq: start + uint64(i), FollowUp: client.Then(key, client.Add("bags", 1))}
+		d.Numbers, d.Terms, d.FollowUps = append(d.Numbers, queued.Seq), append(d.Terms, 1), append(d.FollowUps, api.AppendMessage(nil, queued))
+	}
+	return d
+}
+
+func TestADeliveryWaitsForOneLockOnEachOfItsRecords(t *testing.T) {
+	r := newPartsRig(t)
+	var writes []*attempt
+	for age := range uint64(20) {
+		writes = append(writes, r.send(addTo(age+1, keyC, []string{keyA, keyB}[age%2])))
+	}
+	r.carry(noEnd)
+	delivery := r.deliver(followUpsTo(slices.Repeat([]string{keyA, keyB}, 20)...))
+	for delivery.response == nil {
+		require.True(t, r.step(anyDelivery))
+	}
+	require.EqualValues(t, 2, r.env.Stats.PartsApplied)
+	r.carry(anyDelivery)
+	require.EqualValues(t, 20, writes[19].total())
+	require.EqualValues(t, 30, r.bagsIn(keyA))
+}
