@@ -108,7 +108,7 @@ func (ls *locks) tick() {
 				o.answer(p.task, held.stuckRefusal())
 			}
 			for _, w := range r.attempts {
-				o.parts.home.abandon(w.attempt, held.refusal())
+				o.parts.home.abandon(w.attempt, held.refusal().Response())
 			}
 		}
 		r.writes, r.reads = slices.DeleteFunc(r.writes, (*task).answered), slices.DeleteFunc(r.reads, (*task).answered)

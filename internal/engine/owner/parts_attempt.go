@@ -195,7 +195,9 @@ func (h *home) takeVote(d *api.Delivery, response *api.Response) {
 	case refusal.GetCause() == api.Cause_WAITING:
 		p.behind = refusal.Position != 0
 	default:
-		h.abandon(a, noVote(index, d.Target, refusal))
+		answer := noVote(index, d.Target, refusal).Response()
+		answer.RetryAfterMicros = response.GetRetryAfterMicros()
+		h.abandon(a, answer)
 		return
 	}
 	if h.prepare(a); a.isReady() && !wasReady {

@@ -193,7 +193,7 @@ func (h *home) clientRecorded(client once.ClientKey) {
 
 // abandon ends an attempt without a decision, unless it has ended already. Its tasks get the refusal.
 // If that is nil they are judged again, and may begin another attempt.
-func (h *home) abandon(a *attempt, refusal *api.Answer) {
+func (h *home) abandon(a *attempt, refusal *api.Response) {
 	if a.ended {
 		return
 	}
@@ -203,7 +203,7 @@ func (h *home) abandon(a *attempt, refusal *api.Answer) {
 		return
 	}
 	for _, t := range a.tasks {
-		h.owner.answer(t, refusal.CloneVT())
+		h.owner.reply(t, refusal.CloneVT())
 	}
 }
 

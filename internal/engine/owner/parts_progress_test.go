@@ -123,6 +123,24 @@ func TestOneRecordsQueueKeepsTheOldestAndLeavesRoomForOthers(t *testing.T) {
 	require.False(t, r.take(isAsk)[0].Ends)
 }
 
+func TestWritesWithoutAPlaceAreToldToComeBackInTurn(t *testing.T) {
+	r := newPartsRig(t)
+	r.env.Limits.Set(limit.AsideCalls, 8)
+	first := prepareBy(1, keyA)
+	r.finished(r.deliver(first))
+	r.deliver(prepareBy(2, keyA))
+	r.wait(80 * time.Millisecond)
+	r.finished(r.deliver(endOf(first.Prepare)))
+	r.deliver(prepareBy(4, keyA))
+	var last uint32
+	for age := range uint64(5) {
+		refused := r.finished(r.send(addTo(10+age, keyB, keyA)))
+		require.Equal(t, api.Cause_LOCKED, refused.answer().Cause)
+		require.Greater(t, refused.response.RetryAfterMicros, last)
+		last = refused.response.RetryAfterMicros
+	}
+}
+
 func TestABusyRecordDoesNotMakeItsShardCountAsSilent(t *testing.T) {
 	r := newPartsRig(t)
 	r.finished(r.send(addTo(1, keyB, deadKey)))

@@ -3,9 +3,11 @@ package owner
 import (
 	"slices"
 	"sort"
+	"time"
 
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/base/limit"
+	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/engine/lock"
 	"github.com/parcelwise/waybill/internal/model/call"
 )
@@ -21,6 +23,8 @@ type waiters struct {
 	attempts []waitingAttempt
 	// prepares has the oldest first, and one for each write.
 	prepares []waitingPrepare
+	// turn is about how long a lock has lately lasted. The writes that found no place were told to come back before booked.
+	turn, booked time.Duration
 }
 
 type waitingAttempt struct {
@@ -128,11 +132,11 @@ func (ls *locks) awaitTurn(t *task, held *heldLock, wanted lock.Lock) {
 		r.prepares = slices.Delete(r.prepares, at, at+1)
 	case ls.hasPlace(r):
 	case at == len(r.prepares):
-		o.answer(t, crowdedAnswer())
+		ls.turnAway(t, r)
 		return
 	default:
 		last := len(r.prepares) - 1
-		o.answer(r.prepares[last].task, crowdedAnswer())
+		ls.turnAway(r.prepares[last].task, r)
 		r.prepares = r.prepares[:last]
 	}
 	o.tasks.setAside(t)
@@ -146,6 +150,15 @@ func (ls *locks) hasPlace(r *lockedRecord) bool {
 	return waiting == 0 || !o.env.Limits.Reached(limit.AsideCalls, max(prepareShare*waiting, o.tasks.aside+waiting))
 }
 
+// turnAway refuses a prepare that has no place. Such writes are told to come back about as fast as the record can take them.
+// If thousands came back each second, their refusals would take the processors, and so slow the record down.
+func (ls *locks) turnAway(t *task, r *lockedRecord) {
+	now, response := ls.owner.env.Now.Mono, lockedAnswer("too many older writes want the record").Response()
+	r.booked = min(max(r.booked, now+time.Duration(len(r.prepares)/2)*r.turn)+r.turn, now+timeout.Call)
+	response.RetryAfterMicros = uint32((r.booked - now).Microseconds())
+	ls.owner.reply(t, response)
+}
+
 // renewedAnswer is for a prepare whose place a copy has taken. Ahead counts the older writes that it waits for.
 func renewedAnswer(ahead int) *api.Answer {
 	answer := api.Refusal(api.Cause_WAITING, "a later copy of the prepare has its place")
@@ -156,8 +169,6 @@ func renewedAnswer(ahead int) *api.Answer {
 func replacedAnswer() *api.Answer {
 	return lockedAnswer("a later attempt under the same id wants the record")
 }
-
-func crowdedAnswer() *api.Answer { return lockedAnswer("too many older writes want the record") }
 
 // mayBeLocked reports whether a record has a lock, or one whose end is not applied. While the locks are not known, any record may.
 func (o *Owner) mayBeLocked(key call.KeyID) bool {

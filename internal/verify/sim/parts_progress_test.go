@@ -75,7 +75,7 @@ func runProgress(seed uint64, log io.Writer) Result {
 	d := newDice(seed % WithParts)
 	shape := calmShape(pick(d, 3, 5))
 	shape.shards, shape.keysPerShard, shape.format, shape.window = pick(d, 2, 3, 4), 4, newestFormat, 10*time.Minute
-	shape.segmentSize, shape.checkpointSize, shape.retainedLog, shape.pace = 1<<20, 1<<20, 1<<20, 5*ms
+	shape.segmentSize, shape.checkpointSize, shape.retainedLog, shape.pace = 1<<16, 1<<16, roomyLog/2, 5*ms
 	return newWorld(shape, d, log).play(func(w *world) {
 		w.runFor(2 * time.Second)
 		w.await(mendTime, w.unrest)
