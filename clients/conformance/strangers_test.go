@@ -25,6 +25,8 @@ import (
 var strangerCases = []testCase{
 	{"stranger-at-a-nodes-address", time.Hour, strangerAtANodesAddress},
 	{"stranger-at-a-gateways-address", time.Hour, strangerAtAGatewaysAddress},
+	{"stranger-after-a-login-page", time.Hour, strangerAfterALoginPage},
+	{"stranger-beside-a-nameless-gateway", time.Hour, strangerBesideANamelessGateway},
 	{"first-addresses-are-down", time.Hour, firstAddressesAreDown},
 	{"old-machines", time.Hour, oldMachines},
 }
@@ -58,6 +60,12 @@ type plainAddresses struct {
 	urls []string
 	// If listed is set they pass for the nodes' own. While down is set only the stranger answers, and while mended is set it has gone.
 	listed, down, mended atomic.Bool
+	// While muted is set the stranger does not answer a client that compares its addresses. Any answer of the rig's cluster clears it.
+	muted atomic.Bool
+	// strayed says that the stranger has been sent a write.
+	strayed atomic.Bool
+	// While it is set, intercept sees each request first, and may answer it.
+	intercept atomic.Pointer[func(http.ResponseWriter, *http.Request) (answered bool)]
 }
 
 func newPlainAddresses(t *testing.T, r *rig) *plainAddresses {
@@ -66,15 +74,31 @@ func newPlainAddresses(t *testing.T, r *rig) *plainAddresses {
 	oursAnswers := make(chan struct{})
 	r.network.change(func() {
 		signal := sync.OnceFunc(func() { close(oursAnswers) })
-		r.network.onAnswer = func(string, int) { signal() }
+		r.network.onAnswer = func(string, int) {
+			a.muted.Store(false)
+			signal()
+		}
 	})
 	for _, node := range r.cluster.Nodes() {
 		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+			if intercept := a.intercept.Load(); intercept != nil && (*intercept)(w, request) {
+				return
+			}
 			if first.CompareAndSwap(nil, request.Host); first.Load() == request.Host && !a.mended.Load() {
+				a.strayed.CompareAndSwap(false, request.Method == http.MethodPost)
+				if request.Header.Get(api.AddressesHeader) == "" && a.muted.Load() {
+					stranger.ServeHTTP(w, request)
+					return
+				}
 				// The case is about a client that both clusters answer, so a crowded machine must not make ours late.
 				select {
 				case <-oursAnswers:
 				case <-time.After(5 * time.Second):
+				}
+				for end := time.Now().Add(5 * time.Second); a.muted.Load(); time.Sleep(time.Millisecond) {
+					if time.Now().After(end) {
+						panic(http.ErrAbortHandler)
+					}
 				}
 				stranger.ServeHTTP(w, request)
 				return
@@ -120,6 +144,66 @@ func strangerAtAGatewaysAddress(t *testing.T, r *rig) {
 	require.Eventually(t, func() bool {
 		return d.write(parcel, collect("agreed")...).Outcome == "APPLIED"
 	}, patience, time.Millisecond)
+}
+
+// The device's network answers in the nodes' place at first. That must not end the comparing of clusters.
+func strangerAfterALoginPage(t *testing.T, r *rig) {
+	addresses := newPlainAddresses(t, r)
+	addresses.muted.Store(true)
+	d := r.start(object{"nodes": addresses.urls, "ca": "", "timeout_ms": 2000})
+	for _, status := range []int{http.StatusFound, http.StatusOK, http.StatusForbidden, http.StatusTooManyRequests} {
+		page := func(w http.ResponseWriter, _ *http.Request) bool {
+			w.WriteHeader(status)
+			_, _ = io.WriteString(w, `{"message":"log in first"}`)
+			return true
+		}
+		addresses.intercept.Store(&page)
+		require.Equal(t, "NOT_SENT", d.write(parcel, collect("kept out")...).Cause)
+	}
+	addresses.intercept.Store(nil)
+	// A round that began before the login may hear only the rig's cluster.
+	for began, got := time.Now(), (reply{}); got.Outcome != "APPLIED" && !strings.Contains(got.Reason, "more than one cluster"); {
+		require.Less(t, time.Since(began), patience, got.Reason)
+		got = d.write(parcel, collect("disputed")...)
+	}
+	require.False(t, addresses.strayed.Load())
+}
+
+// namelessWriter is a gateway that drops the cluster's name.
+type namelessWriter struct{ http.ResponseWriter }
+
+func (w namelessWriter) WriteHeader(status int) {
+	w.Header().Del(api.ClusterHeader)
+	w.ResponseWriter.WriteHeader(status)
+}
+
+// Only a gateway that hides the name answers at first. The other addresses must still be compared before they are used.
+func strangerBesideANamelessGateway(t *testing.T, r *rig) {
+	addresses := newPlainAddresses(t, r)
+	var gatewayIsDown atomic.Bool
+	way := func(w http.ResponseWriter, request *http.Request) bool {
+		isGateway := "http://"+request.Host == addresses.urls[0]
+		if isGateway == gatewayIsDown.Load() {
+			panic(http.ErrAbortHandler)
+		}
+		if isGateway {
+			r.network.serve(namelessWriter{w}, request.WithContext(context.WithValue(request.Context(), beganIn{}, int64(0))), r.cluster.Nodes()[0])
+		}
+		return isGateway
+	}
+	addresses.intercept.Store(&way)
+	d := r.start(object{"nodes": addresses.urls, "ca": ""})
+	requireApplied(t, d.write(parcel, collect("first")...), collected(1)...)
+
+	addresses.muted.Store(true)
+	gatewayIsDown.Store(true)
+	asked := r.network.asked.Load()
+	d.writeAsync(parcel, collect("second")...)
+	require.Eventually(t, func() bool { return addresses.strayed.Load() || r.network.asked.Load() >= asked+2 }, patience, time.Millisecond)
+	gatewayIsDown.Store(false)
+	require.False(t, addresses.strayed.Load())
+	requireApplied(t, d.waitAsync(1), collected(2)...)
+	r.requireStored(parcel, "first", "second")
 }
 
 // A new client compares five of its addresses at a time. Here the five that it tries first never answer.

@@ -17,8 +17,10 @@ _CANVASSED, _PATIENCE = 5, 1.0
 
 @dataclass(frozen=True)
 class Answer:
-    # The status is 0 if the address gave no answer, and the cluster is empty if it named none.
-    status: int = 0
+    """That of a node. Anything else, such as a network's login page, is silence."""
+
+    address: int
+    # It is empty if a gateway hides the name.
     cluster: str = ""
     listed: bool = False
 
@@ -27,33 +29,38 @@ class Answer:
 class _Round:
     began: float
     answers: list[Answer]
+    ended: int = 0
     ends: float = math.inf
 
 
 class Canvass:
-    def __init__(self, count: int, ask: Callable[[int, str], Answer]):
+    def __init__(self, count: int, ask: Callable[[int, str], Optional[Answer]]):
         self._total, self._count, self._ask = count, min(count, _CANVASSED), ask
         # The addresses of the latest round. Each round begins where the last ended, since all of those may be down.
         self.addresses: list[int] = []
         self.monitor = Monitor()
         self._round: Optional[_Round] = None
         self._disputed = False
+        # The addresses whose gateways hide the name. Any other must be compared before it is used.
+        self._nameless: set[int] = set()
 
-    def cluster(self, token: str, deadline: float) -> str:
-        """Returns "" if a gateway hides the name. A round outlives its caller's deadline, and all callers share it."""
+    def cluster(self, address: int, token: str, deadline: float) -> str:
+        """Returns "" if a gateway at the address hides the name. A round outlives its caller's deadline, and all callers share it."""
         with self.monitor:
+            if address in self._nameless:
+                return ""
             current = self._round = self._round or self._begin(token)
             answers = current.answers
 
             def complete() -> bool:
-                return len(answers) == self._count or any(a.listed for a in answers)
+                return current.ended == self._count or any(a.listed for a in answers)
 
             self.monitor.wait_until(lambda: complete() or current.ends < math.inf, deadline)
             if not self.monitor.wait_until(complete, min(deadline, current.ends)) and uptime() < current.ends:
                 raise TimeoutError("the addresses have yet to say which cluster they lead to")
             if self._round is current:
                 self._round = None
-            return self._judge(answers)
+            return self._judge(address, answers)
 
     def _begin(self, token: str) -> _Round:
         begun = _Round(uptime(), [])
@@ -61,9 +68,10 @@ class Canvass:
         def ask(address: int) -> None:
             answer = self._ask(address, token)
             with self.monitor:
-                begun.answers.append(answer)
-                if answer.status and begun.ends == math.inf:
-                    begun.ends = 2 * uptime() - begun.began + _PATIENCE
+                begun.ended += 1
+                if answer:
+                    begun.answers.append(answer)
+                    begun.ends = min(begun.ends, 2 * uptime() - begun.began + _PATIENCE)
                 self.monitor.notify_all()
 
         first = self.addresses[-1] + 1 if self.addresses else 0
@@ -75,7 +83,7 @@ class Canvass:
                 raise ConnectionError(str(error)) from error
         return begun
 
-    def _judge(self, answers: list[Answer]) -> str:
+    def _judge(self, address: int, answers: list[Answer]) -> str:
         for answer in answers:
             if answer.listed:
                 return answer.cluster
@@ -85,6 +93,9 @@ class Canvass:
         # Once two clusters have answered, the silence of one of them is not enough.
         if opposed or self._disputed and 2 * len(names) <= self._count:
             raise ConnectionError("the addresses lead to more than one cluster")
-        if not names and not any(0 < a.status < 500 for a in answers):
-            raise ConnectionError("no address leads to a node that serves")
-        return names[0] if names else ""
+        if names:
+            return names[0]
+        self._nameless.update(a.address for a in answers)
+        if address not in self._nameless:
+            raise ConnectionError("the address does not lead to a node that serves")
+        return ""

@@ -2,6 +2,7 @@
 
 import contextlib
 import http.client
+import json
 import math
 import random
 import re
@@ -18,6 +19,7 @@ from .channel import Channel
 from .clock import uptime
 from .compass import Compass
 from .names import Name
+from .response import Response
 
 _CONNECT_TIMEOUT = 3.0
 # A node answers within this, also in a failover. Each byte that moves starts it again.
@@ -82,11 +84,12 @@ class Link:
             return left
 
         if self._is_new and own is None:
-            cluster = self._canvass.cluster(token, deadline)
+            cluster = self._cluster or self._canvass.cluster(visit % len(self._nodes), token, deadline)
             with self._lock:
-                self._cluster, self._is_new = self._cluster or cluster, False
+                self._cluster = self._cluster or cluster
+                self._is_new = not self._cluster
         names = {"Waybill-Cluster": self._cluster, "Waybill-Lineage": (named := self._lineage)}
-        if self._is_new:
+        if canvasses := self._is_new and own is not None:
             names["Waybill-Addresses"] = ",".join(_ascii(self._nodes[i].netloc) for i in self._canvass.addresses)
         node, began, large, reusable = self._nodes[visit % len(self._nodes)], uptime(), len(data) > _LARGE, False
         patience = _SILENCE + (len(data) / _SLOWEST if self._slow else 0)
@@ -119,7 +122,7 @@ class Link:
                     self._wary_until = uptime() + _WARY
                     raise ConnectionError("the answer was that of another request")
                 with self._lock:  # A late answer to a request that named an earlier lineage must not take the client back.
-                    if not self._is_new and self._lineage == named:
+                    if not canvasses and self._lineage == named:
                         self._lineage = _name(response, "Waybill-Lineage") or named
                 body = bytearray()
                 while len(body) < _MAX_ANSWER_BYTES:
@@ -256,13 +259,15 @@ class Link:
             for sock in own:
                 sock.close()
 
-    def _ask_cluster(self, address: int, token: str) -> Answer:
+    def _ask_cluster(self, address: int, token: str) -> Answer | None:
         own = list[socket.socket]()
         try:
-            head, _ = self.exchange(address, "/v1/time", token, b"", uptime() + _SILENCE, 0, own)
-            return Answer(head.status, _name(head, "Waybill-Cluster"), bool(head.getheader("Waybill-Listed")))
-        except (OSError, ValueError, http.client.HTTPException):
-            return Answer()
+            head, body = self.exchange(address, "/v1/time", token, b"", uptime() + _SILENCE, 0, own)
+            if cluster := _name(head, "Waybill-Cluster"):
+                return Answer(address, cluster, bool(head.getheader("Waybill-Listed")))
+            return Answer(address) if head.status < 500 and Response(head.status, json.loads(body)).is_from_node("/v1/time") else None
+        except (OSError, ValueError, RecursionError, http.client.HTTPException):
+            return None
         finally:
             for sock in own:
                 sock.close()

@@ -8,15 +8,15 @@ const canvassed = 5;
 /** The others may answer so many milliseconds later than the first. */
 const patience = 1000;
 
+/** That of a node. Anything else, such as a network's login page, is silence. */
 export interface Answer {
-  /** It is 0 if the address gave no answer. */
-  status: number;
-  /** It is empty if the address named none. */
+  address: number;
+  /** It is empty if a gateway hides the name. */
   cluster: string;
   listed: boolean;
 }
 
-type Ask = (address: number, token: string, ends: AbortSignal) => Promise<Answer>;
+type Ask = (address: number, token: string, ends: AbortSignal) => Promise<Answer | undefined>;
 
 export class Canvass {
   /** Those of the latest round. Each round begins where the last ended, since all of those may be down. */
@@ -24,6 +24,8 @@ export class Canvass {
   readonly #total: number;
   readonly #count: number;
   readonly #ask: Ask;
+  /** The addresses whose gateways hide the name. Any other must be compared before it is used. */
+  readonly #nameless = new Set<number>();
   #round?: Promise<Answer[]>;
   #ends = new AbortController();
   #disputed = false;
@@ -32,8 +34,11 @@ export class Canvass {
     [this.#total, this.#count, this.#ask] = [count, Math.min(count, canvassed), ask];
   }
 
-  /** Gives "" if a gateway hides the name. A round outlives its caller's signal, and all callers share it. */
-  async cluster(token: string, signal: AbortSignal): Promise<string> {
+  /** Gives "" if a gateway at the address hides the name. A round outlives its caller's signal, and all callers share it. */
+  async cluster(address: number, token: string, signal: AbortSignal): Promise<string> {
+    if (this.#nameless.has(address)) {
+      return "";
+    }
     const round = (this.#round ??= this.#begin(token));
     const keepAlive = setInterval(() => {}, patience); // The round's own requests do not keep the program running.
     await until(round, signal);
@@ -42,7 +47,7 @@ export class Canvass {
     if (this.#round === round) {
       this.#round = undefined;
     }
-    return this.#judge(await round);
+    return this.#judge(address, await round);
   }
 
   close(): void {
@@ -56,18 +61,18 @@ export class Canvass {
     this.addresses = Array.from({ length: this.#count }, (_, i) => (first + i) % this.#total);
     const answers = await Promise.all(this.addresses.map(async (address) => {
       const answer = await this.#ask(address, token, ends.signal);
-      if (answer.listed) {
+      if (answer?.listed) {
         ends.abort();
-      } else if (answer.status) {
+      } else if (answer) {
         timer ??= setTimeout(() => ends.abort(), performance.now() - began + patience).unref();
       }
-      return answer;
+      return answer ? [answer] : [];
     }));
     clearTimeout(timer);
-    return answers;
+    return answers.flat();
   }
 
-  #judge(answers: Answer[]): string {
+  #judge(address: number, answers: Answer[]): string {
     const listed = answers.find((answer) => answer.listed);
     if (listed) {
       return listed.cluster;
@@ -79,9 +84,13 @@ export class Canvass {
     if (opposed || (this.#disputed && 2 * names.length <= this.#count)) {
       throw new Error("the addresses lead to more than one cluster");
     }
-    if (names.length === 0 && !answers.some(({ status }) => status > 0 && status < 500)) {
-      throw new Error("no address leads to a node that serves");
+    if (names.length > 0) {
+      return names[0];
     }
-    return names[0] ?? "";
+    answers.forEach((answer) => this.#nameless.add(answer.address));
+    if (!this.#nameless.has(address)) {
+      throw new Error("the address does not lead to a node that serves");
+    }
+    return "";
   }
 }

@@ -10,6 +10,7 @@ import { type Answer, Canvass } from "./canvass.js";
 import { Compass } from "./compass.js";
 import { accepts, findLight, late } from "./dark.js";
 import { newLookup } from "./names.js";
+import { isFromNode } from "./response.js";
 
 /** A node answers within this many milliseconds, also in a failover. Each byte that moves starts it again. */
 const silence = 10_000;
@@ -79,9 +80,11 @@ export class Link {
   async exchange(path: string, token: string, data: Buffer | undefined, signal: AbortSignal, wait: number, probe?: { visit: number; agent: http.Agent }) {
     const { visit, agent } = probe ?? { visit: this.visit, agent: this.#agent };
     if (this.#canvass && !probe) {
-      const cluster = await this.#canvass.cluster(token, signal);
-      [this.#cluster, this.#canvass] = [this.#cluster || cluster, undefined];
+      const cluster = this.#cluster || (await this.#canvass.cluster(visit % this.#nodes.length, token, signal));
+      this.#cluster ||= cluster;
+      this.#canvass = this.#cluster ? undefined : this.#canvass;
     }
+    const canvass = probe && this.#canvass;
     const [tag, named] = [randomUUID(), this.#lineage];
     const headers = {
       "Waybill-Request": tag,
@@ -90,7 +93,7 @@ export class Link {
       ...(token && { Authorization: `Bearer ${token}` }),
       ...(this.#cluster && { "Waybill-Cluster": this.#cluster }),
       ...(named && { "Waybill-Lineage": named }),
-      ...(this.#canvass && { "Waybill-Addresses": this.#canvass.addresses.map((i) => this.#nodes[i].host).join() }),
+      ...(canvass && { "Waybill-Addresses": canvass.addresses.map((i) => this.#nodes[i].host).join() }),
     };
     const url = new URL(path, this.#nodes[visit % this.#nodes.length]);
     const request = (this.#secure ? https : http).request(url, { agent, headers, signal, method: data ? "POST" : "GET" });
@@ -157,7 +160,7 @@ export class Link {
       allow(silence);
       this.#answeredAt[visit % this.#nodes.length] = performance.now();
       // A late answer to a request that named an earlier lineage must not take the client back.
-      if (!this.#canvass && this.#lineage === named) {
+      if (!canvass && this.#lineage === named) {
         this.#lineage = nameIn(head, "waybill-lineage") || named;
       }
       if (headers.Connection && head.headers.connection === "close" && head.complete) { // Node closes as soon as the answer is read.
@@ -302,13 +305,17 @@ export class Link {
     }
   }
 
-  async #askCluster(address: number, token: string, ends: AbortSignal): Promise<Answer> {
+  async #askCluster(address: number, token: string, ends: AbortSignal): Promise<Answer | undefined> {
     const probe = { visit: address, agent: this.#newAgent() };
     try {
-      const { head } = await this.exchange("/v1/time", token, undefined, ends, 0, probe);
-      return { status: head.statusCode ?? 0, cluster: nameIn(head, "waybill-cluster"), listed: "waybill-listed" in head.headers };
+      const { head, body } = await this.exchange("/v1/time", token, undefined, ends, 0, probe);
+      const [cluster, status] = [nameIn(head, "waybill-cluster"), head.statusCode ?? 0];
+      if (cluster) {
+        return { address, cluster, listed: "waybill-listed" in head.headers };
+      }
+      return status < 500 && isFromNode("/v1/time", { status, body: JSON.parse(body) }) ? { address, cluster, listed: false } : undefined;
     } catch {
-      return { status: 0, cluster: "", listed: false };
+      return undefined;
     } finally {
       probe.agent.destroy();
     }

@@ -6,7 +6,9 @@ import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * How a new client without TLS learns which cluster is its own. Any of its addresses may have been given to another.
@@ -22,8 +24,27 @@ final class Canvass {
     private final List<URI> waiting;
     private final int count;
     private final Monitor monitor;
-    private Task<List<Reply>> round;
+    private Task<List<Answer>> round;
     private boolean disputed;
+    /** The addresses whose gateways hide the name. Any other must be compared before it is used. */
+    private final Set<URI> nameless = Collections.synchronizedSet(new HashSet<>());
+
+    /** That of a node. Anything else, such as a network's login page, is silence. */
+    private static final class Answer {
+        final URI address;
+        /** It is empty if a gateway hides the name. */
+        final String cluster;
+        final boolean listed;
+
+        Answer(URI address, Reply reply) throws IOException {
+            this.address = address;
+            cluster = reply.name("waybill-cluster");
+            listed = reply.headers.containsKey("waybill-listed");
+            if (cluster.isEmpty() && Response.from("/v1/time", new byte[0], reply).status >= 500) {
+                throw new IOException("the node does not serve");
+            }
+        }
+    }
 
     Canvass(List<URI> nodes, Monitor monitor) {
         waiting = new ArrayList<>(nodes);
@@ -31,16 +52,19 @@ final class Canvass {
         this.monitor = monitor;
     }
 
-    /** Returns "" if a gateway hides the name. A round outlives its caller's deadline, and all callers share it. */
-    String cluster(String token, long deadline) throws IOException {
-        Task<List<Reply>> asking = join(token);
+    /** Returns "" if a gateway at the address hides the name. A round outlives its caller's deadline, and all callers share it. */
+    String cluster(URI address, String token, long deadline) throws IOException {
+        if (nameless.contains(address)) {
+            return "";
+        }
+        Task<List<Answer>> asking = join(token);
         if (!monitor.await(() -> asking.done, deadline)) {
             throw new SocketTimeoutException("the addresses have yet to say which cluster they lead to");
         }
-        return judge(asking);
+        return judge(address, asking);
     }
 
-    private synchronized Task<List<Reply>> join(String token) {
+    private synchronized Task<List<Answer>> join(String token) {
         if (round == null) {
             List<URI> nodes = new ArrayList<>(waiting.subList(0, count));
             Collections.rotate(waiting, -count);
@@ -49,7 +73,7 @@ final class Canvass {
         return round;
     }
 
-    private List<Reply> askAll(List<URI> nodes, String token) {
+    private List<Answer> askAll(List<URI> nodes, String token) {
         StringBuilder addresses = new StringBuilder();
         for (URI node : nodes) {
             addresses.append(addresses.length() == 0 ? "" : ",").append(node.getRawAuthority());
@@ -57,13 +81,13 @@ final class Canvass {
         String header = Connection.header("Waybill-Addresses", addresses.toString());
         long began = Moment.uptime();
         List<Connection> connections = new ArrayList<>();
-        List<Task<Reply>> tasks = new ArrayList<>();
+        List<Task<Answer>> tasks = new ArrayList<>();
         for (URI node : nodes) {
             Connection connection = new Connection(node, null);
             connections.add(connection);
             tasks.add(new Task<>(monitor, () -> {
                 connection.send("/v1/time", token, header, Writer.newTag(), new byte[0], () -> { });
-                return connection.receive(() -> { });
+                return new Answer(node, connection.receive(() -> { }));
             }));
         }
         monitor.await(() -> isComplete(tasks) || !replies(tasks).isEmpty(), began + SILENCE);
@@ -76,9 +100,9 @@ final class Canvass {
         return replies(tasks);
     }
 
-    private static List<Reply> replies(List<Task<Reply>> tasks) {
-        List<Reply> replies = new ArrayList<>();
-        for (Task<Reply> task : tasks) {
+    private static List<Answer> replies(List<Task<Answer>> tasks) {
+        List<Answer> replies = new ArrayList<>();
+        for (Task<Answer> task : tasks) {
             if (task.done && task.result != null) {
                 replies.add(task.result);
             }
@@ -86,25 +110,25 @@ final class Canvass {
         return replies;
     }
 
-    private static boolean isComplete(List<Task<Reply>> tasks) {
+    private static boolean isComplete(List<Task<Answer>> tasks) {
         boolean allDone = true;
-        for (Task<Reply> task : tasks) {
+        for (Task<Answer> task : tasks) {
             allDone &= task.done;
         }
         return allDone || !listedIn(replies(tasks)).isEmpty();
     }
 
     /** Returns the cluster that lists all the addresses, or "". */
-    private static String listedIn(List<Reply> replies) {
-        for (Reply reply : replies) {
-            if (reply.headers.containsKey("waybill-listed")) {
-                return reply.name("waybill-cluster");
+    private static String listedIn(List<Answer> replies) {
+        for (Answer reply : replies) {
+            if (reply.listed) {
+                return reply.cluster;
             }
         }
         return "";
     }
 
-    private synchronized String judge(Task<List<Reply>> asked) throws IOException {
+    private synchronized String judge(URI address, Task<List<Answer>> asked) throws IOException {
         if (round == asked) {
             round = null;
         }
@@ -115,10 +139,8 @@ final class Canvass {
             return listedIn(asked.result);
         }
         List<String> names = new ArrayList<>();
-        boolean answered = false;
-        for (Reply reply : asked.result) {
-            names.add(reply.name("waybill-cluster"));
-            answered |= reply.status < 500;
+        for (Answer reply : asked.result) {
+            names.add(reply.cluster);
         }
         names.removeAll(Collections.singleton(""));
         boolean opposed = !names.isEmpty() && Collections.frequency(names, names.get(0)) < names.size();
@@ -127,9 +149,15 @@ final class Canvass {
         if (opposed || disputed && 2 * names.size() <= count) {
             throw new IOException("the addresses lead to more than one cluster");
         }
-        if (names.isEmpty() && !answered) {
-            throw new IOException("no address leads to a node that serves");
+        if (!names.isEmpty()) {
+            return names.get(0);
         }
-        return names.isEmpty() ? "" : names.get(0);
+        for (Answer reply : asked.result) {
+            nameless.add(reply.address);
+        }
+        if (!nameless.contains(address)) {
+            throw new IOException("the address does not lead to a node that serves");
+        }
+        return "";
     }
 }

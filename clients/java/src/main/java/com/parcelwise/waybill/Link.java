@@ -93,7 +93,7 @@ final class Link {
     Reply exchange(long visit, String path, String token, byte[] data, long deadline, int wait) throws IOException {
         Canvass pending = canvass;
         if (pending != null) {
-            adopt(pending.cluster(token, deadline));
+            adopt(cluster.isEmpty() ? pending.cluster(nodes.get(addressOf(visit)), token, deadline) : cluster);
         }
         String namedLineage = lineage.get();
         String names = Connection.header("Waybill-Cluster", cluster) + Connection.header("Waybill-Lineage", namedLineage);
@@ -210,7 +210,7 @@ final class Link {
 
     private synchronized void adopt(String found) {
         cluster = cluster.isEmpty() ? found : cluster;
-        canvass = null;
+        canvass = cluster.isEmpty() ? canvass : null;
     }
 
     private static long noteMove(AtomicLong movedAt) {
