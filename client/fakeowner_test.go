@@ -171,6 +171,9 @@ func (f *fakeCluster) decide(r *api.Request) *api.Answer {
 		answer = api.Refusal(api.Cause_CONDITION_FAILED, "")
 	} else if write != nil {
 		f.events[id.Key] = append(f.events[id.Key], write.Ops[0].GetAppend().Event)
+		for _, part := range write.With {
+			f.events[part.Key] = append(f.events[part.Key], part.Ops[0].GetAppend().GetEvent())
+		}
 		position := &api.Result_Position{Position: uint64(len(f.events[id.Key]))}
 		answer = &api.Answer{Outcome: api.Outcome_APPLIED, Results: []*api.Result{{Result: position}}}
 	}

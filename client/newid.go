@@ -3,6 +3,8 @@ package client
 import (
 	"context"
 	"time"
+
+	"github.com/parcelwise/waybill/client/session"
 )
 
 // recentContact is how lately NewID must have heard from the cluster.
@@ -12,8 +14,13 @@ const recentContact = time.Second
 // before it gives it to [Client.Retry].
 //
 // An id ages from now on, sent or not. So NewID waits while the cluster is out of reach.
+// The write has its place in the client's order from this call on, so NewID also waits
+// for the client's earlier writes that have no id yet.
 func (c *Client) NewID(ctx context.Context, key string) (ID, error) {
 	d := c.driver
+	if err := d.await(ctx, newRequest(session.Turn, SavedWrite{ID: ID{Key: key}})); err != nil {
+		return ID{}, err
+	}
 	since := d.config.clock() - recentContact
 	for {
 		client, seq := d.session.NewID(d.lock(), since)

@@ -104,7 +104,7 @@ func (d *driver) giveUp(r *request) {
 	// The goroutines of contexts that end together start in any order.
 	first := &r.call
 	if first.Chained {
-		first = first.FirstUnsent(func(w *session.Call) bool { return w.Owner.(*request).ctx.Err() != nil })
+		first = d.session.FirstUnsent(first, func(w *session.Call) bool { return w.Owner.(*request).ctx.Err() != nil })
 	}
 	why := first.Owner.(*request).ctx.Err()
 	if trouble := d.session.Trouble(); trouble != nil {

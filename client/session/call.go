@@ -22,6 +22,8 @@ const (
 	Map
 	// Attempt is any request, for a host that makes its own retries (attempt.go). The host sets Call.Request.
 	Attempt
+	// Turn comes before NewID. It ends once the earlier writes have their ids (order.go).
+	Turn
 )
 
 // Call is one request, from Submit to its final answer. The zero value is a Read.
@@ -35,7 +37,7 @@ type Call struct {
 	// look-up. Until a Write is first sent, it has no Client and no Seq.
 	Write    api.WriteRequest
 	Attempts int
-	// Chained is for a Write. If it ends unsent, so do the later ones to its key.
+	// Chained is for a Write. If it ends unsent, so do the later ones to its records.
 	Chained bool
 	// Save, if set, is called when a Write has its id. Nothing is sent until the host calls Saved.
 	Save func()
@@ -49,9 +51,10 @@ type Call struct {
 	state  callState
 	ended  bool // the host has been told
 	hooks  [hooks]hook
-	unsent *callList
+	unsent bool // it is in Session.unsent
 	spare  bool // it is in calls.spare
 
+	position       position
 	lane           *lane
 	earlier, later *Call
 	dead           *deadShard // that it waits for, if it has no lane
@@ -106,7 +109,7 @@ func (w *Call) id() *api.WriteID {
 // Check refuses what a node would, so that a malformed write need never take a place in a lane.
 func (w *Call) Check() *api.Answer {
 	switch w.Kind {
-	case Map, Attempt:
+	case Map, Attempt, Turn:
 		return nil
 	case Write:
 		const someTime = 1_800_000_000_000_000
@@ -117,6 +120,8 @@ func (w *Call) Check() *api.Answer {
 }
 
 func (w *Call) isWrite() bool { return w.Kind == Write || w.Kind == Retry }
+
+func (w *Call) hasLane() bool { return w.isWrite() || w.Kind == Cancel }
 
 func (w *Call) awaitsEvent() bool {
 	return w.Kind == Read && w.Request.GetHistory().GetWaitMillis() != 0

@@ -15,7 +15,6 @@ func newTable[K intmap.IntKey, V any]() intmap.Map[K, V] { return *intmap.New[K,
 const (
 	byState = iota
 	byLink
-	byKey
 	bySpare
 	hooks
 )

@@ -14,7 +14,7 @@
 // Each part owns its state:
 //
 //	lanes       the order of writes to a shard        lane.go
-//	visitors    the order of writes with parts        crossing.go
+//	visitors    the order of writes across shards     order.go
 //	unsent      which writes fail together            unsent.go
 //	stamper     the identity, and seqs                stamper.go
 //	clusterMap  nodes and owners                      clustermap.go, stranger.go

@@ -10,12 +10,12 @@ import (
 // which they must apply. A write leaves when it has a final answer.
 //
 // Within an identity the owner keeps that order: each attempt names its predecessor
-// as `after`. Between identities only the client can, so there a write is not sent
-// until its predecessor has left. That happens when a program retries what it saved
+// as `after`. Between identities only the client can, so a write is not sent
+// until those of earlier identities have left. That happens when a program retries what it saved
 // before a restart, and when cluster time has stepped back.
 type lane struct {
-	key  laneKey
-	last *Call
+	key         laneKey
+	first, last *Call
 	// wanted counts the writes that a caller waits for.
 	wanted int
 	// stuck says that a write got a refusal that is likely to last, and none has had a final answer since.
@@ -64,9 +64,15 @@ func (ls *lanes) unlist(l *lane) {
 	}
 }
 
+// isOwn reports whether client is an identity of this program, in this run or another.
+func (ls *lanes) isOwn(client string) bool {
+	suffix, ok := strings.CutPrefix(client, ls.prefix)
+	return ok && len(suffix) == SuffixSize
+}
+
 func (ls *lanes) laneOf(w *Call) *lane {
 	key := laneKey{shard: w.shard}
-	if suffix, ok := strings.CutPrefix(w.Write.Client, ls.prefix); !ok || len(suffix) != SuffixSize {
+	if !ls.isOwn(w.Write.Client) {
 		key.stranger = w.Write.Client // Empty for a new write.
 	}
 	l := ls.find(key)
@@ -83,24 +89,17 @@ func (ls *lanes) laneOf(w *Call) *lane {
 	return l
 }
 
-// join puts w at the end of its lane, or among the writes of its identity by its seq.
+// join puts w at the end of its lane, or where its id belongs.
 func (ls *lanes) join(w *Call, identity string) {
 	l := ls.laneOf(w)
 	w.lane, w.earlier = l, l.last
 	if !w.unstamped() {
-		for p := l.last; p != nil; p = p.earlier {
-			if p.client(identity) != w.Write.Client {
-				continue
-			}
-			if !p.unstamped() && p.Write.Seq <= w.Write.Seq {
-				w.earlier, w.later = p, p.later
-				break
-			}
-			w.earlier, w.later = p.earlier, p
-		}
+		w.findNeighbours(identity)
 	}
 	if w.earlier != nil {
 		w.earlier.later = w
+	} else {
+		l.first = w
 	}
 	if w.later != nil {
 		w.later.earlier = w
@@ -112,6 +111,31 @@ func (ls *lanes) join(w *Call, identity string) {
 	}
 }
 
+// findNeighbours is for a call that came with an id. It goes by seq among the writes of its identity, as the
+// owner does, and otherwise by position. It then takes the nearest position that keeps the lane sorted.
+func (w *Call) findNeighbours(identity string) {
+	related := false
+	for p := w.lane.last; p != nil; p = p.earlier {
+		if p.client(identity) != w.Write.Client {
+			continue
+		}
+		related = true
+		if !p.unstamped() && p.Write.Seq <= w.Write.Seq {
+			w.earlier, w.later = p, p.later
+			break
+		}
+		w.earlier, w.later = p.earlier, p
+	}
+	for !related && w.earlier != nil && w.position.before(w.earlier.position) {
+		w.earlier, w.later = w.earlier.earlier, w.earlier
+	}
+	if p := w.earlier; p != nil && (p.sameID(w) || w.position.before(p.position)) {
+		w.position = p.position
+	} else if w.later != nil && w.later.position.before(w.position) {
+		w.position = w.later.position
+	}
+}
+
 func (ls *lanes) leave(w *Call) {
 	l := w.lane
 	if w.isWrite() && w.state != abandoned {
@@ -119,6 +143,8 @@ func (ls *lanes) leave(w *Call) {
 	}
 	if w.earlier != nil {
 		w.earlier.later = w.later
+	} else {
+		l.first = w.later
 	}
 	if w.later != nil {
 		w.later.earlier = w.earlier

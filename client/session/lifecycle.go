@@ -32,10 +32,11 @@ const (
 type calls struct {
 	lists    [abandoned + 1]callList
 	byNumber intmap.Map[uint64, *Call] // active and abandoned
-	// spare has those of the abandoned that may be forgotten, as any later write of their identity shuts them out.
+	// spare has those of the abandoned that may be condensed.
 	spare    callList
 	numbered uint64
-	maps     int // among the active
+	issued   uint64 // counts the calls that came without an id
+	maps     int    // among the active
 	// Reads that wait for events take no place in flight, or they could keep writes out.
 	waiting [abandoned + 1]int
 	bench   bench
@@ -87,6 +88,9 @@ func (cs *calls) move(w *Call, to callState) {
 // Submit accepts w, which then is Done exactly once, or returns why not.
 func (s *Session) Submit(now time.Duration, w *Call) error {
 	s.begin(now)
+	if w.hasLane() || w.Kind == Turn {
+		w.position = s.positionOf(w)
+	}
 	switch {
 	case s.closed:
 		return ErrClosed
@@ -94,6 +98,10 @@ func (s *Session) Submit(now time.Duration, w *Call) error {
 		s.start(w)
 	case w.Kind == Attempt:
 		s.startAttempt(w)
+	case w.Kind == Turn && s.cluster.shards != 0 && s.calls.lists[queued].size == 0:
+		s.start(w)
+	case w.Kind == Turn:
+		s.calls.move(w, queued)
 	case s.calls.lists[queued].size+max(s.calls.inFlight()-s.config.MaxInFlight, 0) >= s.config.MaxQueued+s.window.withheld(s.now):
 		return ErrQueueFull
 	case w.Kind == Retry && s.cluster.shards != 0:
@@ -146,12 +154,9 @@ func (s *Session) start(w *Call) {
 	} else {
 		w.shard = api.ShardOf(w.Request.Key(), s.cluster.shards)
 	}
-	if w.isWrite() || w.Kind == Cancel {
-		if s.lanes.join(w, s.stamper.identity); w.lane.stuck {
+	if w.hasLane() {
+		if s.enterOrder(w); w.lane.stuck {
 			s.calls.putOnBench(w)
-		}
-		if len(w.Write.With) > 0 && w.lane.key.stranger == "" {
-			s.visitors.visit(w, s.cluster.shards)
 		}
 	} else {
 		s.calls.benchIfDead(w)
@@ -159,7 +164,7 @@ func (s *Session) start(w *Call) {
 	// A retry takes over from the abandoned call. The lane knows better than the saved write what is ahead of it.
 	if p := w.earlier; w.Kind == Retry && p != nil && p.state == abandoned && p.sameID(w) {
 		w.minAfter = p.minAfter
-		s.forget(p, false)
+		s.takeOver(w, p)
 	}
 	if w.ended {
 		s.abandon(w)
@@ -207,8 +212,7 @@ func (s *Session) drop(w *Call) {
 	s.detach(w)
 	s.calls.bench.freePlace(w)
 	if w.lane != nil {
-		s.endCrossings(w)
-		s.lanes.leave(w)
+		s.leaveOrder(w)
 	}
 	s.calls.move(w, unlisted)
 }
@@ -246,16 +250,16 @@ func (s *Session) giveUp(w *Call, refusal *api.Response, why error) {
 	}
 }
 
-// abandon keeps a write of this program in its lane, if it has an id. Otherwise the
-// next write to its shard could overtake it. It is sent again only for the sake of such a write.
+// abandon keeps a write in its lane, if it has an id. Otherwise the
+// next write to its shards could overtake it. It is sent again only for the sake of such a write.
 func (s *Session) abandon(w *Call) {
-	if w.lane == nil || w.lane.key.stranger != "" || !w.isWrite() || w.unstamped() {
+	if w.lane == nil || !w.isWrite() || w.unstamped() {
 		s.forget(w, false)
 		return
 	}
 	w.lane.wanted--
 	s.calls.move(w, abandoned)
-	// Nothing else orders the writes of an earlier identity, so all are kept. There are no more than the program had saved.
+	// The writes of other identities are all kept whole. There are no more than the program had saved.
 	if w.Write.Client != s.stamper.identity {
 		return
 	}
@@ -265,7 +269,7 @@ func (s *Session) abandon(w *Call) {
 	if oldest := spare.first; spare.size > s.config.MaxInFlight+s.config.MaxQueued {
 		spare.remove(oldest)
 		if oldest.spare = false; oldest.Write.Client == s.stamper.identity {
-			s.forget(oldest, false)
+			s.condense(oldest)
 		}
 	}
 }

@@ -102,7 +102,7 @@ func (s *Session) takeAnswer(w *Call, link *Link, r *api.Response) {
 		if latest && w.link != nil {
 			s.attemptRefused(w, r, answer)
 		}
-	case lapsed && w.isWrite():
+	case lapsed && w.mayApply():
 		// That settles nothing, so it keeps its place in the lane, as any write whose outcome is unknown.
 		s.resend(w, s.now+maxBackoff)
 		if w.state == active {

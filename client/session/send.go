@@ -75,7 +75,11 @@ func (s *Session) send(w *Call) bool {
 		s.giveUp(w, nil, errTooLate)
 		return false
 	}
-	if !s.isNext(w) || w.unstamped() && s.yields(w) {
+	if w.Kind == Turn {
+		s.takeTurn(w)
+		return false
+	}
+	if !s.isNext(w) || s.yields(w) {
 		s.calls.bench.freePlace(w)
 		return false
 	}
@@ -134,7 +138,7 @@ func (s *Session) isNext(w *Call) bool {
 		w.rest()
 	case w.Kind == Cancel && w.hasWantedPredecessor():
 		s.sendAt(w, s.now+shortPause)
-	case w.Kind == Cancel, p == nil, p.link != nil && p.Write.Client == w.client(s.stamper.identity):
+	case w.Kind == Cancel, p == nil, p.link != nil && w.lane.first.Write.Client == w.client(s.stamper.identity):
 		return true
 	case w.state == active && p.state == abandoned && s.stamper.farAhead(p.Write.Seq, s.now):
 		s.giveUp(w, nil, ErrClockAhead)

@@ -15,6 +15,9 @@ const (
 	longestWait = 10 * time.Second
 	// nodesDiffer is more than two nodes' ideas of cluster time usually do.
 	nodesDiffer = 100 * time.Millisecond
+
+	// firstEra leaves room below it for the identities of earlier runs.
+	firstEra = 1 << 32
 )
 
 // stamper makes ids from a sample of cluster time and the device's clock.
@@ -26,6 +29,10 @@ type stamper struct {
 	last     uint64 // the identity's highest seq
 	followed uint64 // the latest time of an answer, which a new identity keeps above too
 
+	// era is the identity's, and eras has those of the others that the session has met.
+	era  uint64
+	eras map[string]uint64
+
 	window      time.Duration
 	clusterTime uint64        // in microseconds, or 0
 	askedAt     time.Duration // the node read its clock between these two
@@ -34,7 +41,7 @@ type stamper struct {
 }
 
 func newStamper(name string, random *rand.Rand) stamper {
-	s := stamper{name: name, rand: random}
+	s := stamper{name: name, rand: random, era: firstEra, eras: map[string]uint64{}}
 	s.newIdentity()
 	return s
 }
@@ -46,6 +53,16 @@ func (s *stamper) newIdentity() {
 		suffix[i] = digits[s.rand.IntN(len(digits))]
 	}
 	s.identity, s.last = s.name+"/"+string(suffix[:]), s.followed
+	s.era++
+	s.eras[s.identity] = s.era
+}
+
+// eraOf takes the identities of the program's earlier runs to be in the order in which it first names them.
+func (s *stamper) eraOf(identity string) uint64 {
+	if s.eras[identity] == 0 {
+		s.eras[identity] = uint64(len(s.eras))
+	}
+	return s.eras[identity]
 }
 
 // takeLineage draws a new identity after a recovery or a restore, since `after` must not name an id of another lineage.

@@ -1,52 +1,83 @@
 package session
 
 import (
+	"cmp"
 	"errors"
+	"maps"
+	"slices"
 	"time"
 )
 
 // ErrEarlierNotSent ends a write so that it does not overtake one which its caller may issue again.
 var ErrEarlierNotSent = errors.New("an earlier write to this key was not sent")
 
-// unsent lists, by key and in issue order, the writes that could not be sent at once.
-type unsent map[string]*callList
+// unsent lists the writes that could not be sent at once, in issue order, under the key of each record that they change.
+type unsent map[string][]*Call
+
+func byIssue(a, b *Call) int { return cmp.Compare(a.position.call, b.position.call) }
 
 func (u unsent) add(w *Call) {
-	list := u[w.Write.Key]
-	if list == nil {
-		list = &callList{hook: byKey}
-		u[w.Write.Key] = list
+	for key := range w.keys() {
+		u[key] = append(u[key], w)
 	}
-	list.push(w)
-	w.unsent = list
+	w.unsent = true
+}
+
+// around returns the writes to one of w's keys that are ahead of it, and those that are behind it.
+func (u unsent) around(w *Call, key string) (ahead, behind []*Call) {
+	i, _ := slices.BinarySearchFunc(u[key], w, byIssue)
+	return u[key][:i], u[key][i+1:]
 }
 
 func (u unsent) remove(w *Call) {
-	if list := w.unsent; list != nil {
-		list.remove(w)
-		w.unsent = nil
-		if list.size == 0 {
-			delete(u, w.Write.Key)
+	if !w.unsent {
+		return
+	}
+	w.unsent = false
+	for key := range w.keys() {
+		switch ahead, behind := u.around(w, key); {
+		case len(ahead)+len(behind) == 0:
+			delete(u, key)
+		case len(ahead) == 0:
+			u[key][0], u[key] = nil, behind
+		default:
+			u[key] = slices.Delete(u[key], len(ahead), len(ahead)+1)
 		}
 	}
 }
 
-// FirstUnsent returns the oldest write to w's key that has not been sent, is Chained and fits, if that is ahead of w. Otherwise it returns w.
-func (w *Call) FirstUnsent(fits func(*Call) bool) *Call {
-	if w.unsent != nil {
-		for p := w.unsent.first; p != w; p = w.unsent.next(p) {
+// FirstUnsent returns a write that has not been sent, is Chained and fits, that w would end with, and that
+// has no other such write to its records ahead of it. If there is none, it returns w.
+func (s *Session) FirstUnsent(w *Call, fits func(*Call) bool) *Call {
+	if !w.unsent {
+		return w
+	}
+	for key := range w.keys() {
+		ahead, _ := s.unsent.around(w, key)
+		for _, p := range ahead {
 			if p.Chained && p.unstamped() && fits(p) {
-				return p
+				return s.FirstUnsent(p, fits)
 			}
 		}
 	}
 	return w
 }
 
-// dropChain ends the writes that are chained behind w, newest first.
+// dropChain ends the later writes that share a record with w, or with another that it ends. It begins with the newest.
 func (s *Session) dropChain(w *Call) {
-	for w.Chained && w.unsent != nil && w.unsent.last != w {
-		s.giveUp(w.unsent.last, nil, ErrEarlierNotSent)
+	if !w.Chained || !w.unsent {
+		return
+	}
+	chain := map[*Call]bool{}
+	for open := []*Call{w}; len(open) > 0; open = open[1:] {
+		for key := range open[0].keys() {
+			if _, behind := s.unsent.around(open[0], key); len(behind) > 0 && !chain[behind[0]] {
+				chain[behind[0]], open = true, append(open, behind[0])
+			}
+		}
+	}
+	for _, later := range slices.Backward(slices.SortedFunc(maps.Keys(chain), byIssue)) {
+		s.giveUp(later, nil, ErrEarlierNotSent)
 	}
 }
 

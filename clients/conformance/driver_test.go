@@ -43,7 +43,7 @@ type event struct{ Position, Event, Client, Seq string }
 // reply has the fields of every reply. Numbers are strings, as in the HTTP API.
 type reply struct {
 	Error, Reason, Trouble      string
-	Doubt, Inexpressible        bool
+	Doubt, Inexpressible, Full  bool
 	Outcome, Cause, Note        string
 	Results                     []string
 	Parts                       [][]string

@@ -28,6 +28,7 @@ var partCases = []testCase{
 	{"parts-order-plain-then-async", time.Hour, partsInOrder("write", "write_async")},
 	{"parts-order-outbox", time.Hour, partsInOrder("put", "put")},
 	{"parts-order-unknown", time.Hour, partsUnknownKeepOrder},
+	{"parts-random-order", time.Hour, randomOrder},
 	{"parts-narrow-token", time.Hour, partsNarrowToken},
 	{"parts-outbox-backlog", time.Hour, partsOutboxBacklog},
 	{"parts-outbox-killed", window, partsOutboxKilled},

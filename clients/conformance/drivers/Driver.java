@@ -6,8 +6,10 @@ import java.nio.file.*;
 import java.security.KeyStore;
 import java.security.cert.CertificateFactory;
 import java.util.*;
+import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.*;
 import org.json.*;
@@ -17,6 +19,11 @@ public final class Driver {
     private static Client client;
     private static Outbox outbox;
     private static final List<Future<Outcome>> FUTURES = Collections.synchronizedList(new ArrayList<>());
+    private static final ScheduledExecutorService TIMER = Executors.newSingleThreadScheduledExecutor(task -> {
+        var thread = new Thread(task);
+        thread.setDaemon(true);
+        return thread;
+    });
 
     public static void main(String[] args) throws Exception {
         var commands = new BufferedReader(new InputStreamReader(System.in, UTF_8));
@@ -29,12 +36,32 @@ public final class Driver {
             } else if (command.has("ticket")) {
                 var call = new FutureTask<>(() -> replyTo(command));
                 begun.put(command.getInt("ticket"), call);
-                new Thread(call).start();
+                begin(call, command);
             } else {
                 reply = replyTo(command);
             }
             replies.println(reply);
         }
+    }
+
+    /** The library has one time-out for all calls, so an interrupt ends one that has its own. */
+    private static void begin(FutureTask<JSONObject> call, JSONObject command) throws Exception {
+        Object turns = fieldOf(fieldOf(client, "writer"), "turns"); // Nothing else shows that a call on another thread has its place.
+        Object last = fieldOf(turns, "last");
+        var thread = new Thread(call);
+        thread.start();
+        while (command.optBoolean("in_order") && !call.isDone() && last.equals(fieldOf(turns, "last"))) {
+            Thread.sleep(1);
+        }
+        if (command.has("timeout_ms")) {
+            TIMER.schedule(thread::interrupt, command.getLong("timeout_ms"), TimeUnit.MILLISECONDS);
+        }
+    }
+
+    private static Object fieldOf(Object owner, String name) throws ReflectiveOperationException {
+        var field = owner.getClass().getDeclaredField(name);
+        field.setAccessible(true);
+        return field.get(owner);
     }
 
     private static JSONObject replyTo(JSONObject command) throws JSONException {
@@ -57,6 +84,7 @@ public final class Driver {
             case "open" -> open(command);
             case "write" -> reply = show(client.write(writeOf(key, command)));
             case "retry" -> reply = show(client.retry(id, writeOf(id.key, command)));
+            case "new_id" -> reply.put("id", show(client.newId(key)));
             case "cancel" -> reply = show(client.cancel(id));
             case "outcome" -> reply = show(client.outcome(id));
             case "get" -> reply = show(client.get(key, command.optLong("max_stale_ms")), field);
@@ -200,9 +228,11 @@ public final class Driver {
         reply.put("results", show(outcome.results)).put("failedKey", outcome.failedKey);
         reply.putOpt("failedOp", outcome.failedOp < 0 ? null : outcome.failedOp).putOpt("current", Objects.toString(outcome.current, null));
         reply.put("parts", new JSONArray(outcome.parts.stream().map(Driver::show).toList()));
-        WriteId id = outcome.id;
-        return id == null ? reply
-                : reply.put("id", strings(Map.of("client", id.client, "seq", id.seq, "key", id.key, "lineage", id.lineage)).put("seal", id.seal));
+        return outcome.id == null ? reply : reply.put("id", show(outcome.id));
+    }
+
+    private static JSONObject show(WriteId id) throws JSONException {
+        return strings(Map.of("client", id.client, "seq", id.seq, "key", id.key, "lineage", id.lineage)).put("seal", id.seal);
     }
 
     private static JSONObject show(StoredRecord record, String field) throws JSONException {

@@ -22,7 +22,7 @@ function opOf({ add, append, move, set, trim, expire, delete: remove }) {
   return waybill.move(move.field, move.from, move.to);
 }
 
-const inTime = () => ({ signal: AbortSignal.timeout(timeout) });
+const inTime = ({ timeout_ms }) => ({ signal: AbortSignal.timeout(timeout_ms ?? timeout) });
 const recordsOf = (list = []) => list.map(({ key, ops }) => ({ key, ops: ops.map(opOf) }));
 const othersOf = (command) => ({ followUps: recordsOf(command.then), parts: recordsOf(command.with) });
 
@@ -33,15 +33,16 @@ const verbs = {
     outbox = path === undefined ? path : new Outbox(path, client);
     timeout = timeout_ms;
   },
-  write: ({ key, ops, ...rest }) => client.write(key, ops.map(opOf), { ...inTime(), ...othersOf(rest) }),
+  write: ({ key, ops, ...rest }) => client.write(key, ops.map(opOf), { ...inTime(rest), ...othersOf(rest) }),
   async write_async({ key, ops, ...rest }) {
     await client.room();
     return { number: started.push(client.writeAsync(key, ops.map(opOf), othersOf(rest))) };
   },
   wait_async: ({ number }) => started[number - 1],
-  retry: ({ id, ops, ...rest }) => client.retry(id, ops.map(opOf), { ...inTime(), ...othersOf(rest) }),
-  cancel: ({ id }) => client.cancel(id, inTime()),
-  outcome: ({ id }) => client.outcome(id, inTime()),
+  retry: ({ id, ops, ...rest }) => client.retry(id, ops.map(opOf), { ...inTime(rest), ...othersOf(rest) }),
+  new_id: async ({ key, ...rest }) => ({ id: await client.newID(key, inTime(rest)) }),
+  cancel: ({ id, ...rest }) => client.cancel(id, inTime(rest)),
+  outcome: ({ id, ...rest }) => client.outcome(id, inTime(rest)),
   get: ({ key, max_stale_ms: maxStaleMillis }) => client.get(key, { maxStaleMillis }),
   async records({ keys, field, limit, max_stale_ms: maxStaleMillis }) {
     return { records: (await client.getAll(keys, { last: limit, maxStaleMillis })).map((record) => ({ ...record, events: record?.events[field]?.events })) };

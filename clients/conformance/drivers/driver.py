@@ -4,7 +4,7 @@ import json
 import re
 import ssl
 import sys
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from datetime import datetime
 from pathlib import Path
 
@@ -37,10 +37,14 @@ def strings(fields):
     return {name: str(value) for name, value in fields.items()}
 
 
+def show_id(id: waybill.WriteID) -> dict[str, object]:
+    return strings(vars(id)) | {"seal": id.seal}
+
+
 def show(outcome):
     reply = {"outcome": re.sub("(?<=.)([A-Z])", r"_\1", type(outcome).__name__).upper()}
     if outcome.id:
-        reply["id"] = strings(vars(outcome.id)) | {"seal": outcome.id.seal}
+        reply["id"] = show_id(outcome.id)
     if isinstance(outcome, waybill.Applied):
         return reply | {"results": show_results(outcome.results), "parts": [show_results(results) for results in outcome.parts]}
     if isinstance(outcome, waybill.NotApplied):
@@ -83,7 +87,10 @@ def run(command):
     if id := command.get("id"):
         id = waybill.WriteID(id["client"], int(id["seq"]), id["key"], id.get("lineage", ""), id.get("seal", 0))
     stale = {"max_stale": command.get("max_stale_ms", 0) / 1000}
+    timeout = command.get("timeout_ms", settings["timeout_ms"]) / 1000
     match command["do"]:
+        case "new_id":
+            return {"id": show_id(client.new_id(key, timeout=timeout))}
         case "write":
             return show(client.write(key, ops, **others, timeout=timeout))
         case "retry":
@@ -144,7 +151,6 @@ def reply_to(command):
 
 
 settings = json.loads(sys.stdin.readline())
-timeout = settings["timeout_ms"] / 1000
 try:
     client = waybill.Client(
         settings["name"],
@@ -164,7 +170,11 @@ for line in sys.stdin:
     if command["do"] == "join":
         reply = begun.pop(command["ticket"]).result()
     elif "ticket" in command:
-        begun[command["ticket"]] = threads.submit(reply_to, command)
+        line_of = client._parts().writer.turns.line  # Nothing else shows that a call on another thread has its place.
+        ahead = set(line_of())
+        call = begun[command["ticket"]] = threads.submit(reply_to, command)
+        while command.get("in_order") and ahead.issuperset(line_of()) and wait([call], 0.001).not_done:
+            pass
     else:
         reply = reply_to(command)
     print(json.dumps(reply), flush=True)

@@ -21,10 +21,16 @@ class Ticket:
     key: str
     part_keys: tuple[str, ...] = ()
     number: int = 0
+    # It is that of a new write, which has no id yet.
+    lacks_id: bool = False
+    dropped: bool = False
 
     @cached_property
     def hashes(self) -> list[int]:
         return [hash_of(key) for key in (self.key, *self.part_keys)]
+
+    def home(self, count: int) -> int:
+        return self.hashes[0] % count
 
     def shards(self, count: int) -> set[int]:
         """Those that the call changes."""
@@ -36,7 +42,9 @@ class Place(Ticket):
     """That of a plain call."""
 
     is_new_write: bool = False
-    dropped: bool = False
+    # It takes an id for a write that may have a part in any shard. After a restart only the seqs tell the order,
+    # so it waits for every earlier write that lacks an id.
+    takes_id: bool = False
     stuck: bool = False
     # Held while its call runs. C releases it, so no signal's handler can keep that from happening.
     running: "threading.Lock" = field(default_factory=threading.Lock)
@@ -101,7 +109,7 @@ class Turns:
             return
         shards = self._transport.learn_shards(deadline)
         own = place.shards(shards)
-        earlier = [t for t in batched if t.number < place.number and own & t.shards(shards)]
+        earlier = [t for t in batched if t.number < place.number and (own & t.shards(shards) or place.takes_id and t.lacks_id)]
 
         def all_ended() -> bool:
             """An invalid one may end before an earlier one that needs a new id."""
@@ -111,6 +119,16 @@ class Turns:
 
         self.wake_batches()
         self._wait_until(place, all_ended, deadline, behind_batches=True)
+
+    def wait_to_cancel(self, doubt: Ticket, ticket: Ticket, deadline: float) -> None:
+        """A cancel also shuts out the earlier writes of its shard. So it waits for the calls there that are ahead of the ticket."""
+        if not (ahead := [other for other in self.line() if other.number < ticket.number]):
+            return
+        shards = self._transport.learn_shards(deadline)
+        ahead = [other for other in ahead if other.home(shards) == doubt.home(shards)]
+        if ahead and isinstance(ticket, Place):
+            self.let_others_pass(ticket, deadline)
+        self._wait_until(ticket, lambda: not any(other.running.locked() for other in ahead), deadline)
 
     def let_others_pass(self, place: Place, deadline: float) -> None:
         if not place.stuck:
@@ -129,7 +147,7 @@ class Turns:
                         later.dropped, keys = True, keys | its
                 self._monitor.notify_all()
 
-    def _wait_until(self, place: Place, done: Callable[[], bool], deadline: float, behind_batches: bool = False) -> None:
+    def _wait_until(self, place: Ticket, done: Callable[[], bool], deadline: float, behind_batches: bool = False) -> None:
         while True:
             with self._monitor:
                 # A signal's handler may keep a call that ends from waking the others, so they look each second.
@@ -137,18 +155,19 @@ class Turns:
                     break
             if self._monitor.closed or uptime() >= deadline:
                 raise Unavailable("TIMED_OUT", "the time ran out behind an earlier call, or the client is closed")
-            if behind_batches and self.batches_troubled:
+            if behind_batches and self.batches_troubled and isinstance(place, Place):
                 self.let_others_pass(place, deadline)
         if place.dropped:
             raise Unavailable("TIMED_OUT", "an earlier write to this key was not sent, and this one would have overtaken it")
 
     def _has_turn(self, place: Place) -> bool:
-        shards, stuck = self._transport.shards, set[int]()
+        shards, stuck, id_is_due = self._transport.shards, set[int](), False
         for other in self._line:
             if not other.running.locked():
                 continue
-            is_behind = stuck and stuck & other.shards(shards)
+            is_behind = stuck and stuck & other.shards(shards) or other.takes_id and id_is_due
             if not is_behind and (other is place or not other.stuck):
                 return other is place
             stuck |= other.shards(shards)
+            id_is_due |= other.lacks_id
         return False

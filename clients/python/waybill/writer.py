@@ -55,14 +55,14 @@ class Writer:
                 self.turns.drop_later(place)
                 return NotApplied(None, "NOT_SENT", error.reason)
 
-        return self.turns.join(Place(write.key, write.part_keys, is_new_write=True), call)
+        return self.turns.join(Place(write.key, write.part_keys, lacks_id=True, is_new_write=True), call)
 
     def new_id(self, key: str, deadline: float) -> WriteID:
         def call(place: Place) -> WriteID:
             self.turns.wait(place, deadline)
             return self._stamp(place, deadline)
 
-        return self.turns.join(Place(key), call)
+        return self.turns.join(Place(key, takes_id=True), call)
 
     def retry(self, id: WriteID, write: Content, deadline: float) -> Outcome:
         def call(place: Place) -> Outcome:
@@ -70,7 +70,7 @@ class Writer:
                 self.turns.wait(place, deadline)
                 for its_id, doubt in self._doubts.copy().items():
                     if self._is_earlier(its_id, id) and self._could_cross(doubt, place, its_id.client == id.client, deadline):
-                        self._shut_out(its_id, doubt, self._patience(its_id, place, deadline))
+                        self._shut_out(its_id, doubt, place, self._patience(its_id, place, deadline))
             except Unavailable as error:
                 self._doubt(id, write)
                 return Unknown(id, error.cause, error.reason)
@@ -111,7 +111,7 @@ class Writer:
         try:
             for id, doubt in doubts.items():
                 if self._could_cross(doubt, ticket, False, float("inf")):
-                    self._shut_out(id, doubt, Patience(in_line=True))
+                    self._shut_out(id, doubt, ticket, Patience(in_line=True))
         except Unavailable:
             self._transport.monitor.pause_until(uptime() + 1)
         finally:
@@ -130,7 +130,7 @@ class Writer:
             self._shut_out_doubts(identity, place, deadline)
             with self._transport.monitor:
                 if self._identity == identity:  # A call to another shard may have taken a new one meanwhile.
-                    self._last_seq = max(self._last_seq + 1, clock.seq())
+                    self._last_seq, place.lacks_id = max(self._last_seq + 1, clock.seq()), False
                     return WriteID(identity, self._last_seq, place.key, self._lineage, seal_of(place.key))
 
     def _shut_out_doubts(self, identity: str, place: Place, deadline: float) -> None:
@@ -139,7 +139,7 @@ class Writer:
             in_the_way = self._could_cross(doubt, place, id.client == identity, deadline) or len(self._doubts) >= _MAX_DOUBTS
             if not in_the_way:
                 continue
-            self._shut_out(id, doubt, self._patience(id, place, deadline))
+            self._shut_out(id, doubt, place, self._patience(id, place, deadline))
             self._transport.refresh_clock(Patience(deadline))
 
     def _could_cross(self, doubt: _Doubt, ticket: Ticket, same_identity: bool, deadline: float) -> bool:
@@ -148,7 +148,7 @@ class Writer:
         if same_identity and not its.part_keys and not ticket.part_keys:
             return False
         shards = 1 if its.key == ticket.key else self._transport.learn_shards(deadline)
-        is_ordered = same_identity and (its.hashes[0] - ticket.hashes[0]) % shards == 0
+        is_ordered = same_identity and its.home(shards) == ticket.home(shards)
         return not is_ordered and not its.shards(shards).isdisjoint(ticket.shards(shards))
 
     def _is_earlier(self, doubt: WriteID, id: WriteID) -> bool:
@@ -156,7 +156,11 @@ class Writer:
         ahead = self._transport.clock.far_ahead(doubt.seq)
         return doubt.seq < id.seq if ahead == self._transport.clock.far_ahead(id.seq) else ahead
 
-    def _shut_out(self, id: WriteID, doubt: _Doubt, patience: Patience) -> None:
+    def _shut_out(self, id: WriteID, doubt: _Doubt, ticket: Ticket, patience: Patience) -> None:
+        """Settles a write for the sake of a later one, but never while the caller of an earlier call waits for it."""
+        self.turns.wait_to_cancel(doubt.ticket, ticket, patience.deadline)
+        if id not in self._doubts:
+            return
         try:
             settle.cancel(self._transport, id, patience)
             self._doubts.pop(id, None)

@@ -13,6 +13,8 @@ export type Records = Pick<Content, "key" | "with">;
 export class Ticket {
   /** Its own comes first, and then those of its parts. */
   readonly keys: string[];
+  /** It is that of a new write, which has no id yet. */
+  lacksID = false;
   #hashes?: bigint[];
 
   constructor(
@@ -33,6 +35,12 @@ export class Ticket {
   }
 }
 
+/**
+ * An id may be for a write with a part in any shard. After a restart only the seqs tell the order,
+ * so a call that takes one waits for every earlier write that lacks an id.
+ */
+type Kind = "write" | "retry" | "id";
+
 /** That of a plain call. */
 export interface Place {
   readonly ticket: Ticket;
@@ -47,6 +55,7 @@ export interface Place {
 
 interface Call {
   ticket: Ticket;
+  kind: Kind;
   /** The keys of a new write. */
   keys: string[];
   stop: AbortController;
@@ -80,11 +89,12 @@ export class Turns {
   constructor(readonly transport: Transport) {}
 
   /** Puts a call in the line, before it returns. */
-  join<T>(records: Records, isNewWrite: boolean, signal: AbortSignal, work: (place: Place) => Promise<T>): Promise<T> {
+  join<T>(records: Records, kind: Kind, signal: AbortSignal, work: (place: Place) => Promise<T>): Promise<T> {
     return withAny([signal, this.transport.closed], async (stop) => {
       const [[woken, wake], [ended, end]] = [signalled(), signalled()];
       const ticket = new Ticket(records, ++this.#last);
-      const call: Call = { ticket, keys: isNewWrite ? ticket.keys : [], stop, wake, dropped: false, stuck: false, ended };
+      ticket.lacksID = kind === "write";
+      const call: Call = { ticket, kind, keys: kind === "write" ? ticket.keys : [], stop, wake, dropped: false, stuck: false, ended };
       this.#line.push(call);
       this.#admit();
       try {
@@ -113,6 +123,7 @@ export class Turns {
 
   joinBatched(records: Records, outcome: Promise<unknown>): Ticket {
     const ticket = new Ticket(records, ++this.#last);
+    ticket.lacksID = true;
     this.#batched.set(ticket, outcome);
     return ticket;
   }
@@ -121,16 +132,37 @@ export class Turns {
     this.#batched.delete(ticket);
   }
 
+  /** A cancel also shuts out the earlier writes of its shard. So it waits for the calls there that are ahead of the ticket. */
+  async waitToCancel(doubt: Ticket, ticket: Ticket, signal: AbortSignal): Promise<void> {
+    const earlier = this.#line.filter((other) => other.ticket.number < ticket.number);
+    if (earlier.length === 0) {
+      return;
+    }
+    const shards = await this.transport.learnShards(signal);
+    const ahead = earlier.filter((other) => other.ticket.shards(shards)[0] === doubt.shards(shards)[0]);
+    const call = this.#line.find((other) => other.ticket === ticket);
+    if (ahead.length > 0 && call) {
+      this.#markStuck(call);
+    }
+    await until(Promise.all(ahead.map(({ ended }) => ended)), signal);
+    if (signal.aborted) {
+      throw new Unavailable("TIMED_OUT", "the call was aborted behind an earlier one, or the client is closed");
+    }
+  }
+
   #admit(): void {
     const [{ shards }, stuck] = [this.transport, new Set<bigint>()];
+    let idIsDue = false;
     for (const call of this.#line) {
-      if (stuck.size === 0 || !call.ticket.shards(shards).some((shard) => stuck.has(shard))) {
+      const sharesShard = stuck.size > 0 && call.ticket.shards(shards).some((shard) => stuck.has(shard));
+      if (!sharesShard && !(call.kind === "id" && idIsDue)) {
         call.wake();
         if (!call.stuck) {
           return;
         }
       }
       call.ticket.shards(shards).forEach((shard) => stuck.add(shard));
+      idIsDue ||= call.ticket.lacksID;
     }
   }
 
@@ -150,8 +182,9 @@ export class Turns {
   async #waitForBatched(call: Call): Promise<void> {
     const { ticket, stop } = call;
     const shards = await this.transport.learnShards(stop.signal);
+    const waitsFor = (other: Ticket): boolean => other.sharesShard(ticket, shards) || (call.kind === "id" && other.lacksID);
     // An invalid one may end before an earlier one that needs a new id.
-    const earlier = [...this.#batched].filter(([other]) => other.number < ticket.number && other.sharesShard(ticket, shards));
+    const earlier = [...this.#batched].filter(([other]) => other.number < ticket.number && waitsFor(other));
     const looks = setInterval(() => this.batches?.trouble && this.#markStuck(call), 1000);
     await until(Promise.all(earlier.map(([, outcome]) => outcome)), stop.signal);
     clearInterval(looks);

@@ -42,7 +42,7 @@ export class Writer {
   }
 
   write(write: Content, signal: AbortSignal): Promise<Outcome> {
-    return this.turns.join<Outcome>(write, true, signal, async (place) => {
+    return this.turns.join<Outcome>(write, "write", signal, async (place) => {
       const send = async (): Promise<Outcome> => {
         const id = await this.#stamp(place);
         return this.#send(id, write, place).catch(settle.unknown(id));
@@ -61,19 +61,19 @@ export class Writer {
   }
 
   newID(key: string, signal: AbortSignal): Promise<WriteID> {
-    return this.turns.join({ key }, false, signal, async (place) => {
+    return this.turns.join({ key }, "id", signal, async (place) => {
       await place.wait();
       return this.#stamp(place);
     });
   }
 
   retry(id: WriteID, write: Content, signal: AbortSignal): Promise<Outcome> {
-    return this.turns.join(write, false, signal, async (place) => {
+    return this.turns.join(write, "retry", signal, async (place) => {
       try {
         await place.wait();
         for (const [name, doubt] of [...this.#doubts]) {
           if (this.#isEarlier(doubt.id, id) && (await this.#couldCross(doubt, place.ticket, id.client, place.signal))) {
-            await this.#shutOut(name, doubt, this.#patience(doubt.id, place));
+            await this.#shutOut(name, doubt, place.ticket, this.#patience(doubt.id, place));
           }
         }
         return await this.#send(id, write, place);
@@ -113,8 +113,8 @@ export class Writer {
     this.#clearing.add(shard);
     try {
       for (const [name, doubt] of [...this.#doubts]) {
-        if (!doubt.overtaken && (await this.#couldCross(doubt, ticket, "", signal))) {
-          await this.#shutOut(name, doubt, { signal, inLine: true });
+        if (!doubt.overtaken && doubt.ticket.shards(this.#transport.shards).includes(shard) && (await this.#couldCross(doubt, ticket, "", signal))) {
+          await this.#shutOut(name, doubt, ticket, { signal, inLine: true });
         }
       }
     } catch {
@@ -137,6 +137,7 @@ export class Writer {
     }
     const seq = clock.seq();
     this.#lastSeq = seq > this.#lastSeq ? seq : this.#lastSeq + 1n;
+    place.ticket.lacksID = false;
     return { client: this.#identity, seq: String(this.#lastSeq), key, lineage: clock.lineage, seal: sealOf(key) };
   }
 
@@ -149,7 +150,7 @@ export class Writer {
       if (!inTheWay) {
         continue;
       }
-      await this.#shutOut(name, doubt, this.#patience(id, place));
+      await this.#shutOut(name, doubt, ticket, this.#patience(id, place));
       await this.#transport.refreshClock({ signal });
     }
   }
@@ -171,7 +172,12 @@ export class Writer {
     return ahead === clock.farAhead(BigInt(id.seq)) ? BigInt(doubt.seq) < BigInt(id.seq) : ahead;
   }
 
-  async #shutOut(name: string, doubt: Doubt, patience: Patience): Promise<void> {
+  /** Settles a write for the sake of a later one, but never while the caller of an earlier call waits for it. */
+  async #shutOut(name: string, doubt: Doubt, ticket: Ticket, patience: Patience): Promise<void> {
+    await this.turns.waitToCancel(doubt.ticket, ticket, patience.signal);
+    if (!this.#doubts.has(name)) {
+      return;
+    }
     try {
       await settle.cancel(this.#transport, doubt.id, patience);
       this.#doubts.delete(name);

@@ -2,6 +2,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -24,12 +25,16 @@ type command struct {
 	Do     string
 	Ticket int
 	File   string
+	// InOrder is for a write or a retry with a ticket.
+	InOrder bool `json:"in_order"`
 
 	Name, CA, Token string
 	Outbox          *string
 	Nodes           []string
 	TokenFile       string `json:"token_file"`
 	TimeoutMillis   int    `json:"timeout_ms"`
+	MaxInFlight     int    `json:"max_in_flight"`
+	MaxQueued       int    `json:"max_queued"`
 
 	Key, Field, Note, Cursor text
 	Then, With               []struct {
@@ -60,6 +65,10 @@ func (c *command) parts() (list []client.Part) {
 	return list
 }
 
+func (c *command) saved() client.SavedWrite {
+	return client.SavedWrite{ID: c.ID, Ops: c.Ops.list(), With: c.parts(), Then: c.followUps()}
+}
+
 type object = map[string]any
 
 type driver struct {
@@ -82,6 +91,9 @@ func main() {
 			reply = object{"error": err.Error(), "inexpressible": errors.Is(err, errNoSuchValue)}
 		case c.Do == "join":
 			reply = <-begun[c.Ticket]
+		case c.InOrder:
+			begun[c.Ticket] = make(chan any, 1)
+			reply = object{"full": errors.Is(d.begin(c, begun[c.Ticket]), client.ErrQueueFull)}
 		case c.Ticket != 0:
 			done := make(chan any, 1)
 			begun[c.Ticket] = done
@@ -103,8 +115,30 @@ func (d *driver) replyTo(c *command) any {
 	return reply
 }
 
+func (d *driver) contextOf(c *command) (context.Context, context.CancelFunc) {
+	return context.WithTimeout(context.Background(), cmp.Or(time.Duration(c.TimeoutMillis)*time.Millisecond, d.timeout))
+}
+
+// begin makes a write or a retry by its asynchronous form, which returns once the call has its place.
+func (d *driver) begin(c *command, done chan<- any) (err error) {
+	ctx, cancel := d.contextOf(c)
+	end := func(receipt client.Receipt, err error) {
+		cancel()
+		done <- show(receipt, err)
+	}
+	if c.Do == "retry" {
+		err = d.client.RetryAsync(ctx, c.saved(), end)
+	} else {
+		err = d.client.WriteWithAsync(ctx, string(c.Key), c.Ops.list(), c.parts(), c.followUps(), end)
+	}
+	if err != nil {
+		end(client.Receipt{ID: c.ID}, err)
+	}
+	return err
+}
+
 func (d *driver) run(c *command) (any, error) {
-	ctx, cancel := context.WithTimeout(context.Background(), d.timeout)
+	ctx, cancel := d.contextOf(c)
 	defer cancel()
 	key, field := string(c.Key), string(c.Field)
 	switch c.Do {
@@ -115,7 +149,9 @@ func (d *driver) run(c *command) (any, error) {
 	case "write_async":
 		done := make(chan object, 1)
 		end := func(receipt client.Receipt, err error) { done <- show(receipt, err) }
-		if err := d.client.WriteWithAsync(context.Background(), key, c.Ops.list(), c.parts(), c.followUps(), end); err != nil {
+		if err := d.client.WriteWithAsync(context.Background(), key, c.Ops.list(), c.parts(), c.followUps(), end); errors.Is(err, client.ErrQueueFull) {
+			return object{"full": true}, nil
+		} else if err != nil {
 			end(client.Receipt{}, err)
 		}
 		d.started = append(d.started, sync.OnceValue(func() object { return <-done }))
@@ -123,7 +159,10 @@ func (d *driver) run(c *command) (any, error) {
 	case "wait_async":
 		return d.started[c.Number-1](), nil
 	case "retry":
-		return show(d.client.Retry(ctx, client.SavedWrite{ID: c.ID, Ops: c.Ops.list(), With: c.parts(), Then: c.followUps()})), nil
+		return show(d.client.Retry(ctx, c.saved())), nil
+	case "new_id":
+		id, err := d.client.NewID(ctx, key)
+		return object{"id": id}, err
 	case "cancel":
 		return show(d.client.Cancel(ctx, c.ID)), nil
 	case "outcome":
@@ -179,6 +218,7 @@ func (d *driver) open(c *command) error {
 		return err
 	}
 	config := client.Config{Name: c.Name, Addrs: c.Nodes, Token: c.Token, TLS: &tls.Config{RootCAs: x509.NewCertPool()}}
+	config.MaxInFlight, config.MaxQueued = c.MaxInFlight, c.MaxQueued
 	config.TLS.RootCAs.AppendCertsFromPEM(authority)
 	config.RenewToken = func(context.Context) (string, error) {
 		token, err := os.ReadFile(c.TokenFile)

@@ -92,7 +92,9 @@ final class AsyncWriter extends Dispatcher<AsyncWriter.Put> {
         Output out = machine.step(now);
         List<Put> settled = new ArrayList<>();
         for (Queued save : out.saves) {
-            unsettled.get(save.number).state = save;
+            Put put = unsettled.get(save.number);
+            put.state = save;
+            put.ticket.lacksId = !save.hasId();
             if (save.result != null) {
                 settled.add(unsettled.remove(save.number));
             }

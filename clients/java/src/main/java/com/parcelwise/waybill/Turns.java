@@ -23,17 +23,29 @@ final class Turns {
     private final Set<Ticket> batched = new LinkedHashSet<>();
     private long last;
 
+    /**
+     * An id may be for a write with a part in any shard. After a restart only the seqs tell the order,
+     * so a call that takes one waits for every earlier write that lacks an id.
+     */
+    enum Kind { WRITE, RETRY, ID }
+
     /** Where a call stands among all of its client's, plain or asynchronous. */
     static class Ticket {
         final String key;
         /** Its own comes first, and then those of its parts. */
         final List<String> keys;
         long number;
+        /** It is that of a new write, which has no id yet. */
+        volatile boolean lacksId;
 
         Ticket(String key, List<String> partKeys) {
             this.key = key;
             keys = new ArrayList<>(partKeys);
             keys.add(0, key);
+        }
+
+        final boolean hasHomeOf(Ticket other, long count) {
+            return KeyHash.shardOf(key, count) == KeyHash.shardOf(other.key, count);
         }
 
         /** One for each key. */
@@ -51,8 +63,8 @@ final class Turns {
         monitor = transport.monitor;
     }
 
-    Place join(String key, List<String> partKeys, boolean isNewWrite) {
-        Place place = new Place(key, partKeys, isNewWrite);
+    Place join(String key, List<String> partKeys, Kind kind) {
+        Place place = new Place(key, partKeys, kind);
         synchronized (monitor) {
             place.number = ++last;
             line.add(place);
@@ -70,6 +82,7 @@ final class Turns {
     boolean joinBatched(Ticket ticket, Monitor.Condition offer) {
         synchronized (monitor) {
             ticket.number = ++last;
+            ticket.lacksId = true;
             return offer.holds() && batched.add(ticket);
         }
     }
@@ -82,14 +95,31 @@ final class Turns {
         }
     }
 
+    /** A cancel also shuts out the earlier writes of its shard. So it waits for the calls there that are ahead of the ticket. */
+    void awaitCancel(Ticket doubt, Ticket ticket, long deadline) throws Unavailable {
+        List<Place> ahead = new ArrayList<>();
+        for (Place other : line()) {
+            if (other.number < ticket.number && other.hasHomeOf(doubt, transport.learnShards(deadline))) {
+                ahead.add(other);
+            }
+        }
+        if (!ahead.isEmpty() && ticket instanceof Place) {
+            ((Place) ticket).letOthersPass(deadline);
+        }
+        if (!monitor.await(() -> Collections.disjoint(line, ahead), deadline)) {
+            throw new Unavailable("TIMED_OUT", "the call ended behind an earlier one, or the client is closed");
+        }
+    }
+
     /** That of a plain call. */
     final class Place extends Ticket implements AutoCloseable {
-        private final boolean isNewWrite;
+        private final Kind kind;
         private volatile boolean dropped, stuck;
 
-        private Place(String key, List<String> partKeys, boolean isNewWrite) {
+        private Place(String key, List<String> partKeys, Kind kind) {
             super(key, partKeys);
-            this.isNewWrite = isNewWrite;
+            this.kind = kind;
+            lacksId = kind == Kind.WRITE;
         }
 
         /** Returns when the call has the turn, and the earlier asynchronous writes to its shards have their outcomes. */
@@ -124,7 +154,7 @@ final class Turns {
                 if (!dropped) { // Else those that came since are issued again, in order.
                     Set<String> unsent = new HashSet<>(keys);
                     for (Place later : line.subList(line.indexOf(this), line.size())) {
-                        if (later.isNewWrite && !Collections.disjoint(unsent, later.keys)) {
+                        if (later.kind == Kind.WRITE && !Collections.disjoint(unsent, later.keys)) {
                             later.dropped = true;
                             unsent.addAll(later.keys);
                         }
@@ -151,12 +181,15 @@ final class Turns {
         private boolean hasTurn() {
             long shards = transport.shards;
             Set<Long> stuckShards = new HashSet<>();
+            boolean idIsDue = false;
             for (Place other : line) {
-                boolean isBehind = !stuckShards.isEmpty() && !Collections.disjoint(stuckShards, other.shards(shards));
+                boolean sharesShard = !stuckShards.isEmpty() && !Collections.disjoint(stuckShards, other.shards(shards));
+                boolean isBehind = sharesShard || other.kind == Kind.ID && idIsDue;
                 if (!isBehind && (other == this || !other.stuck)) {
                     return other == this;
                 }
                 stuckShards.addAll(other.shards(shards));
+                idIsDue |= other.lacksId;
             }
             return false;
         }
@@ -173,8 +206,9 @@ final class Turns {
             long shards = transport.learnShards(deadline);
             List<Long> own = shards(shards);
             for (int i = all.size() - 1; i >= 0; i--) {
-                if (all.get(i).number < number && !Collections.disjoint(own, all.get(i).shards(shards))) {
-                    return all.get(i);
+                Ticket other = all.get(i);
+                if (other.number < number && (kind == Kind.ID && other.lacksId || !Collections.disjoint(own, other.shards(shards)))) {
+                    return other;
                 }
             }
             return null;

@@ -1,5 +1,6 @@
 package com.parcelwise.waybill;
 
+import com.parcelwise.waybill.Turns.Kind;
 import com.parcelwise.waybill.Turns.Place;
 import com.parcelwise.waybill.Turns.Ticket;
 import com.parcelwise.waybill.WaybillException.Unavailable;
@@ -54,7 +55,7 @@ final class Writer {
     }
 
     Outcome write(Write write, long deadline) {
-        try (Place place = turns.join(write.key, write.partKeys, true)) {
+        try (Place place = turns.join(write.key, write.partKeys, Kind.WRITE)) {
             try {
                 place.await(deadline);
                 Outcome outcome = send(stamp(place, deadline), write, place, deadline);
@@ -69,19 +70,19 @@ final class Writer {
     }
 
     WriteId newId(String key, long deadline) throws WaybillException {
-        try (Place place = turns.join(key, new ArrayList<>(), false)) {
+        try (Place place = turns.join(key, new ArrayList<>(), Kind.ID)) {
             place.await(deadline);
             return stamp(place, deadline);
         }
     }
 
     Outcome retry(WriteId id, Write write, long deadline) {
-        try (Place place = turns.join(id.key, write.partKeys, false)) {
+        try (Place place = turns.join(id.key, write.partKeys, Kind.RETRY)) {
             try {
                 place.await(deadline);
                 for (Doubt doubt : doubts.values()) {
                     if (isEarlier(doubt.id, id) && couldCross(doubt, place, id.client, deadline)) {
-                        shutOut(doubt, patience(doubt.id, place, deadline));
+                        shutOut(doubt, place, patience(doubt.id, place, deadline));
                     }
                 }
             } catch (Unavailable e) {
@@ -137,7 +138,7 @@ final class Writer {
         try {
             for (Doubt doubt : its) {
                 if (couldCross(doubt, ticket, "", Monitor.NEVER)) {
-                    shutOut(doubt, new Patience(Monitor.NEVER, true));
+                    shutOut(doubt, ticket, new Patience(Monitor.NEVER, true));
                 }
             }
         } catch (Unavailable e) {
@@ -163,6 +164,7 @@ final class Writer {
             synchronized (this) {
                 if (identity.equals(own)) { // A call to another shard may have taken a new one meanwhile.
                     lastSeq = Math.max(lastSeq + 1, transport.clock.seq());
+                    place.lacksId = false;
                     return WriteId.sealed(own, lastSeq, place.key, transport.clock.lineage());
                 }
             }
@@ -176,7 +178,7 @@ final class Writer {
             if (!inTheWay) {
                 continue;
             }
-            shutOut(doubt, patience(doubt.id, place, deadline));
+            shutOut(doubt, place, patience(doubt.id, place, deadline));
             transport.refreshClock(new Patience(deadline));
         }
     }
@@ -188,10 +190,8 @@ final class Writer {
             return false;
         }
         long shards = doubt.key.equals(ticket.key) ? 1 : transport.learnShards(deadline);
-        List<Long> earlier = doubt.shards(shards);
-        List<Long> later = ticket.shards(shards);
-        boolean isOrdered = sameIdentity && earlier.get(0).equals(later.get(0));
-        return !isOrdered && !Collections.disjoint(earlier, later);
+        boolean isOrdered = sameIdentity && doubt.hasHomeOf(ticket, shards);
+        return !isOrdered && !Collections.disjoint(doubt.shards(shards), ticket.shards(shards));
     }
 
     /** An id from the future was made before time stepped back. */
@@ -200,7 +200,12 @@ final class Writer {
         return ahead == transport.clock.farAhead(id.seq) ? doubt.seq < id.seq : ahead;
     }
 
-    private void shutOut(Doubt doubt, Patience patience) throws Unavailable {
+    /** Settles a write for the sake of a later one, but never while the caller of an earlier call waits for it. */
+    private void shutOut(Doubt doubt, Ticket ticket, Patience patience) throws Unavailable {
+        turns.awaitCancel(doubt, ticket, patience.deadline);
+        if (!doubts.containsKey(doubt.id)) {
+            return;
+        }
         try {
             Settle.cancel(transport, doubt.id, null, patience);
             doubts.remove(doubt.id);
