@@ -93,7 +93,7 @@ We first blamed the collector alone. But the longest wait grew by a second each 
 
 ## Not done
 
-- **A round's time includes its waits for a processor.** On a host that takes 10 ms from most rounds, each admits little, and spread load probably does worse than it could. That was not measured.
+- **A round's time includes its waits for a processor.** On a host that takes 10 ms from most rounds, each admits little, and spread load probably does worse than it could. That proved true, and [is mended](round-overhead.md).
   Elections do not have that effect: through a kill at 80,000 writes a second the limit stayed above 1,200 calls a round, and no call waited.
 - **Forwarded calls need no credit.** They wait at the owner like any other, and are refused if its memory is full. A node's own port always keeps some room, so they can't shut its clients out.
 - **Replication is not cut short in a round.** The link's window bounds it at the sender.

@@ -1,6 +1,6 @@
 # hot-shard-passes-round-its-replicas
 
-**State.** Fixed in part. No release had it, and no answer was wrong.
+**State.** Fixed, though no fleet has run the second fix yet. No answer was wrong.
 
 **Found by** [running 1.3.0 and 1.4.0 in turn on 120 machines](../fleet-in-turn.md).
 
@@ -17,6 +17,12 @@ But a hot owner's own packets take that much. Its host also withholds 20 to 30% 
 | Before this fix | 451 | 21 |
 | With it, and with a backup | 620 | 11, all within 90 s |
 
-**What is left.** A hot owner that falls far enough behind still gives way, and its heir inherits the backlog and does the same. The rule can't tell time that a host withholds from a busy machine from time that it would withhold anyway.
+**The second fix.** A hot owner that fell far enough behind still gave way, and its heir inherited the backlog and did the same. From reading, a round's packets fed that verdict twice.
+They count in its length, which is right, as writes wait for them. But they also [pinned admission](many-peers-pin-admission-at-32.md), so the node served no more than its peers, and its load no longer excused it.
 
-**Test.** The case "a hot owner that is full" of `TestWhoIsAnOutlier` fails without the fix.
+That is mended, and the time by which admission now prolongs a round does not count towards the six times. No node can tell time that a host withholds from a busy machine from time that it would withhold anyway, so the first owner may still try giving way.
+But while a peer has given its shards away, only the older rule of 30 points holds. So the heir keeps the shard.
+
+**Cost.** While one node is slow, a second hot owner that its host starves by less than 30 points keeps its shards, as in 1.3.0.
+
+**Test.** The case "a hot owner that is full" of `TestWhoIsAnOutlier` fails without the first fix, and `TestAHotShardDoesNotPassRoundItsReplicas` without the second.

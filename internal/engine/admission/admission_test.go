@@ -438,3 +438,23 @@ func TestALateRetryPutsNoFloodOfReadsAheadOfWrites(t *testing.T) {
 	flood(time.Second)
 	r.True(slices.Contains(r.order, fresh))
 }
+
+type lastResponse struct{ *api.Response }
+
+func (l *lastResponse) Reply(response *api.Response) { l.Response = response }
+
+// A new owner has finished nothing lately, so that says nothing of how soon it will have room.
+func TestARefusalAsksForNoLongerAPauseThanCallsHaveBeenQueueing(t *testing.T) {
+	r := newRig(t, 1, 32<<20)
+	pause := func() time.Duration {
+		var last lastResponse
+		for last.Response == nil {
+			r.offerCall(0, 0, call.New(write(r.now.Cluster), &last))
+		}
+		return time.Duration(last.RetryAfterMicros) * time.Microsecond
+	}
+	r.Equal(timeout.Overloaded, pause())
+	r.round(time.Millisecond)
+	r.round(time.Second)
+	r.Equal(time.Second, pause())
+}

@@ -35,7 +35,7 @@ func (a *Allowance) Offer(s *Shard, c *call.Call) (admitted bool) {
 	if most := q.mayWaitFor(s, c); s.work >= most/2 || q.waiting+int(q.joined.Load()) >= most {
 		a.refused++
 		q.limits.table.Hit(limit.CallMemory)
-		q.refuse(c, "too many requests are waiting for this owner", q.Pressure().Delay)
+		q.refuse(c, "too many requests are waiting for this owner", q.retryAfter())
 		return false
 	}
 	rank, hasSeq := q.rank(c)

@@ -11,6 +11,7 @@
 // A round admits calls until one of three limits is reached (limits.go):
 //
 //   - The round's own, which keeps it short, so that heartbeats leave on time.
+//     What a round takes without any calls does not count against them (overhead.go).
 //   - The work in progress. It follows what the node has lately finished, and so
 //     holds back whatever is slow: processors, disks, links or followers.
 //   - The memory of the calls in progress, with the largest answers that they could have.

@@ -19,7 +19,7 @@ import (
 // older ones. They share a log entry, so a node with a queue does more than one without.
 const batch = 16
 
-// hotRounds is how many rounds' work hot shards may add to one, if no other shard waits.
+// hotRounds is how many times the work of roundTime hot shards may add to a round, if no other shard waits.
 const hotRounds = 2
 
 // hotShards is how many must have long queues before all clients are held back.
@@ -60,7 +60,7 @@ type Queue struct {
 	long bool
 
 	// worked is what the present round has done so far.
-	worked           int
+	worked           roundWork
 	began, reviewed  time.Duration
 	queued, refusals uint64
 }
@@ -104,9 +104,9 @@ type Round struct {
 // Begin admits the oldest calls, and calls granted for each shard that gets some.
 func (q *Queue) Begin(round Round, granted func(*Shard)) {
 	now := q.now.Mono
-	q.limits.ranRound(round.Took, q.worked)
+	q.limits.ranRound(now, round.Took, q.worked)
 	q.limits.finish(0, now-q.began)
-	q.worked, q.began, q.congested = round.Received/call.BytesPerWork, now, round.Congested
+	q.worked, q.began, q.congested = roundWork{received: round.Received / call.BytesPerWork}, now, round.Congested
 	if now-q.reviewed >= timeout.Overloaded {
 		q.reviewed = now
 		q.expire()
@@ -114,7 +114,7 @@ func (q *Queue) Begin(round Round, granted func(*Shard)) {
 	}
 
 	room := q.grant(q.room(), granted)
-	q.elsewhere = q.inProgress.Work + round.Parked
+	q.elsewhere, q.worked.limited = q.inProgress.Work+round.Parked, q.Due()
 	if q.oldest == 0 && !round.Unread {
 		q.behindSince = 0
 	} else if q.behindSince == 0 {
@@ -134,7 +134,7 @@ func (q *Queue) Collect(a *Allowance) {
 	q.waiting += a.waiting
 	q.joined.Add(int64(-a.joined))
 	q.inProgress = q.inProgress.Plus(a.inProgress)
-	q.worked += a.admitted
+	q.worked.admitted += a.admitted
 	q.refusals += a.refused
 	q.limits.finish(a.finished, 0)
 	*a = Allowance{queue: q, room: a.room, listed: a.listed[:0]}
@@ -240,7 +240,7 @@ func (q *Queue) grantBy(place func(*Shard) uint64, end uint64, room call.Charge,
 // room that is kept for others. A hot shard works on one goroutine, while the others do little.
 // With only half a short round, the rounds' own costs would take a fifth of its rate.
 func (q *Queue) feedHotShards(kept call.Charge) {
-	extra := min(hotRounds*q.limits.perRound(), q.limits.table.Of(limit.RoundWork)/2)
+	extra := min(max(hotRounds*q.limits.workIn(roundTime), q.limits.perRound()/2), q.limits.table.Of(limit.RoundWork)/2)
 	room := q.roomInProgress().Minus(kept)
 	room.Work, room.Bytes = min(room.Work, extra), q.maxBytes/2-q.inProgress.Bytes
 	for _, s := range q.listed {
@@ -265,7 +265,7 @@ func (q *Queue) admitOldest(s *Shard) call.Charge {
 	s.begin(w.charge, q.now.Mono)
 	q.waiting -= w.charge.Work
 	q.inProgress = q.inProgress.Plus(w.charge)
-	q.worked += w.charge.Work
+	q.worked.admitted += w.charge.Work
 	q.queued++
 	return w.charge
 }
@@ -313,6 +313,19 @@ func (q *Queue) countStalled() {
 	}
 }
 
+// retryAfter is no longer than calls have been queueing. Delay goes by what the node has lately finished, so
+// a new owner that has been idle would send the calls of a failover away for seconds, and then stand idle again.
+func (q *Queue) retryAfter() time.Duration {
+	return min(q.Pressure().Delay, max(q.behindFor(), timeout.Overloaded))
+}
+
+func (q *Queue) behindFor() time.Duration {
+	if q.behindSince == 0 {
+		return 0
+	}
+	return q.now.Mono - q.behindSince
+}
+
 func (q *Queue) refuse(c *call.Call, why string, wait time.Duration) {
 	if q.congested {
 		why += ", whose disk is full or far behind"
@@ -328,6 +341,8 @@ type Pressure struct {
 	Overloaded bool
 	// Delay is about how long a new call would wait.
 	Delay time.Duration
+	// Prolonged is how much longer a full round is made, so that its overhead leaves time for calls.
+	Prolonged time.Duration
 	// Room is how much work the host may have open. It should leave more in its sockets.
 	Room int
 	// These are amounts of work too.
@@ -345,8 +360,9 @@ func (q *Queue) Pressure() Pressure {
 	}
 	return Pressure{
 		Room:       room,
-		Overloaded: q.behindSince != 0 && q.now.Mono-q.behindSince >= timeout.Overloaded,
+		Overloaded: q.behindFor() >= timeout.Overloaded,
 		Delay:      time.Duration(q.waiting) * timeout.InProgress / time.Duration(limit),
+		Prolonged:  q.limits.overhead.prolonged(),
 		Waiting:    q.waiting,
 		InProgress: q.inProgress.Work,
 		Limit:      limit,

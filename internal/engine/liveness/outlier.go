@@ -72,9 +72,10 @@ func (o *outlier) unwanted(now time.Duration) bool { return now < o.unwantedUnti
 // isStarved reports whether others take robbedMargin percent of what they leave to the peers, and the rounds are later than load alone makes them.
 // Where the network takes half of each machine, a starved machine's network gets less too, so that it seldom counts as robbed.
 // A hot owner's own packets can take as much, and they would follow its shards: journal/bugs/hot-shard-passes-round-its-replicas.md.
-func (p Pace) isStarved(peers Pace) bool {
+// So the heir of a node that has given way is not judged by this, and neither is the time that a node spends on a backlog by choice.
+func (p Pace) isStarved(peers others) bool {
 	left := 100 - min(peers.Taken, 100)
-	return p.Taken >= peers.Taken+max(robbedMargin*left/100, leastMargin) && p.Round >= swampFactor*peers.Round
+	return !peers.someSlow && p.Taken >= peers.Taken+max(robbedMargin*left/100, leastMargin) && p.Round-p.Prolonged >= swampFactor*peers.Round
 }
 
 func lags(own, peers time.Duration) bool { return own > max(lagFactor*peers, peers+lagMargin) }
@@ -96,7 +97,7 @@ func (o *outlier) judge(now, span time.Duration, own Pace, condition Condition, 
 	usual, idle := max(peers.delay()+peers.Link, o.bar), peers.Work < leastWork
 	robbed := own.Taken >= peers.Taken+robbedMargin
 	// A node that is catching up has long rounds for a reason that will pass, and so has one that only does more.
-	toBlame := condition.Ready && !idle && (robbed || own.isStarved(peers.Pace) || !own.loadExplainsLag(peers.Pace))
+	toBlame := condition.Ready && !idle && (robbed || own.isStarved(peers) || !own.loadExplainsLag(peers.Pace))
 	byDisk, byRounds := lags(own.Sync, usual), toBlame && lags(own.delay(), usual)
 	// Where the cause is known, a smaller lag is proof enough.
 	byRivals := toBlame && robbed && own.delay() > usual+usual/4

@@ -151,3 +151,14 @@ func TestReadinessDoesNotFlickerOnANodeThatLagsMostOfTheTime(t *testing.T) {
 	j.run(timeout.Lag, following, sound)
 	require.False(t, j.unwanted(j.now))
 }
+
+func TestAHotShardDoesNotPassRoundItsReplicas(t *testing.T) {
+	peers := Pace{Round: 6 * ms, Sync: 4 * ms, Work: 230, Taken: 54}
+	behind := Pace{Round: 64 * ms, Sync: 5 * ms, Work: 700, Taken: 73, Overloaded: true}
+	heir := judged{someSlow: true}
+	require.False(t, heir.run(time.Minute, behind, peers), "the last owner has just given way, and this one fares no better")
+	require.True(t, heir.run(2*timeout.Lag, robbedHot, sound), "rivals are still a reason")
+
+	behind.Prolonged = 40 * ms
+	require.False(t, new(judged).run(time.Minute, behind, peers), "its rounds are long because it works off a backlog")
+}

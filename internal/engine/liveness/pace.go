@@ -24,6 +24,8 @@ type Pace struct {
 	Taken uint64
 	// Overloaded is admission's word. Peers are not told.
 	Overloaded bool
+	// Prolonged is how much longer admission makes a full round, to work off a queue. Peers are not told of that either.
+	Prolonged time.Duration
 }
 
 // delay is what logging something takes: a round to write it, the sync, and a round to act on that.
@@ -82,7 +84,7 @@ func (t *Table) measure(round Pace) {
 		}
 		t.review()
 		t.others.Link, t.others.toldAt, t.others.alone = usual, toldAt, t.alone
-		own := Pace{Round: m.Round, Sync: m.Sync, Link: link, Work: m.smoothed.Work, Taken: round.Taken, Overloaded: round.Overloaded}
+		own := Pace{Round: m.Round, Sync: m.Sync, Link: link, Work: m.smoothed.Work, Taken: round.Taken, Overloaded: round.Overloaded, Prolonged: round.Prolonged}
 		span := min(elapsed, timeout.Contact/timeout.Multiple)
 		t.outlier.judge(t.now, span, own, t.self.condition, t.others)
 		t.remote.judge(t.now, span, own, t.others)
