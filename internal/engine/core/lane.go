@@ -165,6 +165,7 @@ func (l *lane) flush(cold int) {
 // from a pause gives up its shards before it looks at what was queued for it.
 func (l *lane) poll() {
 	r := &l.core.round
+	l.routes.SendOwed()
 	l.shards.Stale.Poll()
 	due := l.restless
 	if r.changed {

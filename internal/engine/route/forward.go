@@ -57,6 +57,11 @@ func (r *Router) forward(c *call.Call, to cluster.NodeID, kind wire.Kind) {
 
 func (r *Router) launch(f flight) {
 	fs := &r.flights
+	if r.now() >= f.call.Deadline {
+		// This node was paused. The client has sent the call elsewhere, and this copy would go ahead of all new ones.
+		r.refuse(f.call, api.Cause_TIMED_OUT, "the request has waited too long at this node")
+		return
+	}
 	if r.env.Limits.Reached(limit.RoutedCalls, fs.open) {
 		r.refuse(f.call, api.Cause_OVERLOADED, "too many requests are on their way to the shard's owner")
 		return

@@ -349,3 +349,48 @@ func TestAShardIsStuckOnlyIfNoOwnerHasShownItselfForLong(t *testing.T) {
 		})
 	}
 }
+
+func TestEachRefusalOfABurstComesInALaterPacket(t *testing.T) {
+	r := newRig(t)
+	r.env.Limits = new(limit.Table)
+	r.env.Limits.Set(limit.SectionBytes, 1000)
+	r.outboxes[0].Limits = r.env.Limits
+	refuseMany := func() (ids []uint64) {
+		for id := uint64(1); id <= 100; id++ {
+			r.Forwarded(2, id, api.AppendMessage(nil, write(id, 1))).Refuse(api.Cause_OVERLOADED, "too many requests are waiting for this owner")
+			ids = append(ids, id)
+		}
+		return ids
+	}
+	want := refuseMany()
+	var got []uint64
+	for range want {
+		for _, m := range r.sent(2, wire.Reply) {
+			response := new(api.Response)
+			r.NoError(response.UnmarshalVT(m.Body))
+			r.Equal(api.Cause_OVERLOADED, response.GetAnswer().GetCause())
+			got = append(got, m.ID)
+		}
+		r.env.SendOwed()
+	}
+	r.Equal(want, got)
+	r.Empty(r.outboxes[0].Dropped)
+
+	refuseMany()
+	r.sent(2, wire.Reply)
+	r.env.Now.Mono += timeout.Call
+	r.env.SendOwed()
+	r.Empty(r.sent(2, wire.Reply), "the other node has given them up")
+}
+
+func TestAWokenOwnerForwardsNoCallThatIsPastItsDeadline(t *testing.T) {
+	r := newRig(t)
+	r.follow(1, 5)
+	old := r.submit(write(1, 1))
+	r.env.Now.Mono += 20 * time.Second
+	r.submit(write(2, 1))
+	r.follow(2, 6)
+	r.Return(r.replica.calls)
+	r.Equal([]uint64{2}, r.forwarded(2))
+	r.Equal(api.Cause_TIMED_OUT, (*old)[0].GetAnswer().GetCause())
+}
