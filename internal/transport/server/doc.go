@@ -18,6 +18,7 @@
 //   - batch.go, records.go: many writes, or many reads, in one request.
 //   - changes.go: a page of the stream of changes.
 //   - stuck.go: shards that are not worth waiting for.
+//   - pause.go: requests whose clients left while the process was paused.
 //
 // The stream carries nearly all writes, and most files are about it:
 //

@@ -48,6 +48,11 @@ func (v *visit) take(decode func([]byte) *api.Answer) (refusal *api.Answer) {
 	if refusal = v.pass.forbidsKind(v.kind); refusal == nil {
 		data, refusal = v.from.read()
 	}
+	if refusal == nil && v.pauses.abandoned(v.ctx) {
+		v.from.release()
+		v.leave()
+		return noAnswer()
+	}
 	if refusal == nil {
 		v.checksum, refusal = api.Checksum(data), decode(data)
 	}

@@ -34,7 +34,11 @@ func (service *rpcService) addMethods() {
 		return &api.Request{Request: &api.Request_Route{Route: in}}
 	})
 	for name, f := range map[string]*form{"Writes": ofWrites, "GetOutcomes": ofOutcomes} {
-		addMany(service, name, f.kind, func(v *visit) (*api.AnswerBatch, *api.Response) { return v.batch(f, splitMessage) })
+		addMany(service, name, f.kind, func(v *visit) (*api.AnswerBatch, *api.Response) {
+			all, refusal := v.batch(f, splitMessage)
+			refuseExcess(all)
+			return all, refusal
+		})
 	}
 	addMany(service, "GetRecords", kindRead, func(v *visit) (*api.RecordBatch, *api.Response) {
 		return v.records(func(data []byte, into *api.RecordsRequest) error { return asLongBatch(decodeMessage(data, into)) })
@@ -139,6 +143,17 @@ func addMany[Out any, P message[Out]](service *rpcService, name string, k kind, 
 		}
 		return answers, nil
 	})
+}
+
+// refuseExcess gives UNKNOWN for the answers that would make a batch's too large for gRPC. Any one fits, so each retry gets further.
+func refuseExcess(all *api.AnswerBatch) {
+	size := 0
+	for i, answer := range all.GetAnswers() {
+		if size += answer.SizeVT(); size > api.MaxRecordsSize {
+			all.Answers[i] = api.Refusal(api.Cause_OVERLOADED, "the batch's answer is full: retry the same id")
+			all.Answers[i].Now = answer.Now
+		}
+	}
 }
 
 func (service *rpcService) visit(call *rpcCall, k kind) *visit {

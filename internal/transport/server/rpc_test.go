@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -231,4 +232,25 @@ func TestHTTP2IsOnlyForRPC(t *testing.T) {
 	defer response.Body.Close()
 	body, _ := io.ReadAll(response.Body)
 	require.Contains(t, string(body), "use HTTP/1.1")
+}
+
+func TestRPCAnswersInPartABatchWhoseAnswersAreTooLarge(t *testing.T) {
+	results := slices.Repeat([]*api.Result{{Result: &api.Result_State{State: strings.Repeat("s", api.MaxStateSize)}}}, api.MaxOps)
+	p := startRig(t, transports[0], func(c *call.Call) {
+		reply(c, (&api.Answer{Outcome: api.Outcome_APPLIED, Results: results}).Response())
+	}).dialRPC()
+	writes, ids := new(api.WriteBatch), new(api.IDBatch)
+	for i := range uint64(api.MaxBatch) {
+		w := write(i, "k").GetWrite()
+		writes.Writes, ids.Ids = append(writes.Writes, w), append(ids.Ids, &api.WriteID{Client: w.Client, Seq: w.Seq, Key: w.Key})
+	}
+	for method, in := range map[string]proto.Message{"Writes": writes, "GetOutcomes": ids} {
+		all := new(api.AnswerBatch)
+		require.NoError(t, p.call(t.Context(), method, in, all), method)
+		require.Len(t, all.Answers, api.MaxBatch)
+		require.Len(t, all.Answers[0].Results, api.MaxOps)
+		last := all.Answers[api.MaxBatch-1]
+		require.Equal(t, api.Cause_OVERLOADED, last.Cause)
+		require.EqualValues(t, testNow, last.Now)
+	}
 }

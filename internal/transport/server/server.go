@@ -107,6 +107,7 @@ type Server struct {
 	http       *http.Server
 	tls        *tls.Config
 	pollers    pollers
+	pauses     pauses
 
 	tokens    *token.Checker
 	hostNames []string
@@ -285,6 +286,7 @@ func (s *Server) keepHouse() {
 			s.window.Store(int64(time.Duration(m.GetWindowMicros()) * time.Microsecond))
 		}
 		s.noteStart()
+		s.pauses.noteRunning()
 		select {
 		case now := <-watch.C:
 			s.watchStreams(now, &forecast)

@@ -1,0 +1,23 @@
+# woken-owner-floods-its-heir
+
+**State.** Fixed, but for streams on systems other than Linux. 1.3.0 has it too. No answer was wrong.
+
+**Found by** an independent test of the store.
+
+**How it showed.** A hot shard's owner was paused for 20 s, and its heir carried 45,000 writes a second calmly. When the old owner woke, writes waited 5 to 8 s.
+
+**Cause.** The woken node's sockets held requests from clients that had hung up long before. It read them all, and forwarded them. Their ids were the oldest, so the heir admitted them first, and searched its store for each of 30,000.
+The node also forwarded the calls that it had held when it was paused, though their deadlines had passed.
+
+The simulator's port has always dropped what a closed connection had unread, so it showed nothing.
+
+**Fix.** For a second after a pause, the port closes a stream unread if its client has hung up. It does so at any time for a stream that an overload has kept waiting (`server/poller_linux.go`).
+In that second a request over HTTP or gRPC waits 250 ms for the hang-up or the cancel that may lie behind it, and is then dropped (`server/pause.go`). No call is forwarded after its deadline (`route/forward.go`).
+
+We first closed every stream unread at its hang-up. But a client that sends a write and closes at once has always had it applied, so that stays.
+
+**Cost.** After a pause of half a second or more, requests over HTTP and gRPC take 250 ms longer for one second. A client that has closed only its sending side gets `UNKNOWN` then.
+
+**What is left.** A cancel that the woken node takes over 250 ms to read comes too late. After a network cut, the kernels of clients that have gone may deliver their old requests, and the node can't tell those from new ones.
+
+**Tests.** `TestAStreamWhoseClientHasGivenUpIsNotRead` and `TestAWokenNodeDropsTheRequestsOfClientsThatHaveGone` in `server`, and `TestAWokenOwnerForwardsNoCallThatIsPastItsDeadline` in `route`.
