@@ -54,6 +54,20 @@ func TestARestoreTakesThePlaceOnlyOfAClusterThatServesNoMore(t *testing.T) {
 	require.Equal(t, "8000", old.record(node, "parcel/0").Counters["cod_cents"])
 }
 
+func TestARestoreLooksForAClusterThatWasRestoredFromTheSameOne(t *testing.T) {
+	effort.SkipUnlessThorough(t)
+	config := devcluster.Config{Nodes: 1, Shards: 1, Window: shortWindow}
+	lost, archive := start(t, config), t.TempDir()
+	successor, fresh, id := lost.another(config), lost.another(config), lost.whereabouts().Cluster
+	lost.fill(1)
+	begin(t, nil, "backup", "--to", archive, lost.addr()).succeeds()
+	lost.destroy()
+	begin(t, replacing, "restore", "--from", archive, successor.addr()).succeeds()
+	begin(t, nil, "backup", "--to", archive, successor.addr()).succeeds()
+	begin(t, replacing, "restore", "--from", archive, "--cluster", id, fresh.addr()).fails("waybill retire " + successor.whereabouts().Cluster)
+	require.Nil(t, fresh.whereabouts().Restore)
+}
+
 func TestARestoreStaysClosedIfTheOldClusterComesBack(t *testing.T) {
 	effort.SkipUnlessThorough(t)
 	old := start(t, devcluster.Config{Nodes: 1, Shards: 1, Window: longWindow})

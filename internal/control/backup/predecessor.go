@@ -25,7 +25,7 @@ func nodeAddrs(view *admin.Whereabouts) []string {
 	return slices.Compact(addrs)
 }
 
-// checkOldIsGone fails if a node of the cluster that was backed up answers, and is not retired.
+// checkOldIsGone fails if a node of a cluster that the restore replaces answers, and is not retired.
 func (r *restorer) checkOldIsGone(ctx context.Context) error {
 	if !r.Replaces {
 		return nil
@@ -33,7 +33,12 @@ func (r *restorer) checkOldIsGone(ctx context.Context) error {
 	ours := nodeAddrs(r.cluster.view())
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(256)
-	for _, addr := range r.plan.Addrs {
+	addrs := slices.Clone(r.plan.Addrs)
+	for _, successor := range r.successors {
+		addrs = append(addrs, successor.Addrs...)
+	}
+	slices.Sort(addrs)
+	for _, addr := range slices.Compact(addrs) {
 		if !slices.Contains(ours, addr) {
 			group.Go(func() error { return r.checkOldNode(ctx, addr) })
 		}
@@ -43,12 +48,11 @@ func (r *restorer) checkOldIsGone(ctx context.Context) error {
 
 func (r *restorer) checkOldNode(ctx context.Context, addr string) error {
 	const advice = "If this restore is to replace it, stop it or run `waybill retire %s` there. If no client will write to the restored one, give --beside-old"
-	old := r.plan.Manifest.Cluster
 	var view admin.Whereabouts
 	err := r.cluster.callNode(ctx, r.cluster.scheme+addr, "GET", "whereabouts", timeout.Longest, nil, &view)
 	switch {
-	case err == nil && view.Cluster == old && !view.Retired:
-		return fmt.Errorf("the old cluster still runs at %s, and could apply writes that the restored one refuses. "+advice, addr, old)
+	case err == nil && slices.Contains(r.replaced().Clusters, view.Cluster) && !view.Retired:
+		return fmt.Errorf("the old cluster still runs at %s, and could apply writes that the restored one refuses. "+advice, addr, view.Cluster)
 	case mayBeANode(err) && !admin.SaysRetired(ctx, addr):
 		return fmt.Errorf("the old cluster may still run at %s, which answers but won't say, as if it had other keys or were starting (%v). "+
 			"Stop it, or give --beside-old if you know that it is no such node, or if no client will write to the restored one", addr, err)
