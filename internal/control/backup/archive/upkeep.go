@@ -14,7 +14,12 @@ func (s Series) Needs(ctx context.Context, span uint64) (needs uint64, err error
 		return 0, err
 	}
 	latest := cuts[len(cuts)-1]
-	needs = latest.Needs
+	m, err := s.manifest(ctx, latest.Name)
+	if err != nil {
+		return 0, err
+	}
+	// Fast clocks must not age the earlier cuts.
+	needs, span = latest.Needs, span+m.Ahead
 	// The times just after a cut need its images too, so the first cut that is too old still counts.
 	for _, c := range slices.Backward(cuts) {
 		if needs = min(needs, c.Needs); latest.Time-c.Time >= span {

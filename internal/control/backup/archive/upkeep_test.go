@@ -37,3 +37,19 @@ func TestABadInodeKeepsNoOtherObject(t *testing.T) {
 	require.NoError(t, err)
 	require.Empty(t, left)
 }
+
+func TestFastClocksAgeNoCut(t *testing.T) {
+	s := newScribe(t)
+	s.image(0, 4, 5, true)
+	s.run(0, 5, 10)
+	first := s.cut(9)
+	s.needs = s.stamp
+	s.run(0, 6, 20)
+	s.cut(19)
+	s.next.Ahead = 1000
+	s.run(0, 7, 1030)
+	s.cut(1029)
+	needs, err := s.Needs(t.Context(), 100)
+	require.NoError(t, err)
+	require.Equal(t, first.Needs, needs)
+}
