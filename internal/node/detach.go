@@ -43,7 +43,7 @@ func Detach(roots []string, id string, anyway bool, logger *slog.Logger) (err er
 		switch dirs = append(dirs, dir); {
 		case dir.Cluster == "":
 			return fmt.Errorf("%s holds no data of a cluster", root)
-		case dir.Cluster != id && !dir.Identity.InDoubt && !anyway:
+		case dir.Cluster != id && !dir.Copied && !anyway:
 			return fmt.Errorf("%s: %w", root, ErrMayBeOriginal)
 		}
 	}

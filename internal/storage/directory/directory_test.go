@@ -132,10 +132,13 @@ func TestRenamedDirectoryIsTrustedAndCopiedOneIsInDoubt(t *testing.T) {
 	require.NoError(t, os.CopyFS(copied, os.DirFS(root+".renamed")))
 	d := open(t, at(copied))
 	require.True(t, d.Identity.InDoubt)
+	require.True(t, d.Copied)
 
 	// Every start saves the identity. Doubt must outlast that, or a restart would clear it.
 	require.NoError(t, d.SaveIdentity(*d.Identity))
-	require.True(t, open(t, at(copied)).Identity.InDoubt)
+	moved := open(t, at(copied))
+	require.True(t, moved.Identity.InDoubt)
+	require.False(t, moved.Copied, "a node has run here, so this may be the real directory")
 }
 
 func TestDamageIsNeverTakenForAnotherIdentityOrFormat(t *testing.T) {

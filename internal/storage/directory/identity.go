@@ -60,6 +60,9 @@ func (d *Directory) loadIdentityFrom(path string) (*identity.Identity, error) {
 	}
 	origin, err := d.config.Origin(path)
 	saved.InDoubt = saved.InDoubt || origin != saved.Origin
+	if path == d.path(dataName, identityName) {
+		d.Copied = origin != saved.Origin
+	}
 	return &saved.Identity, err
 }
 
