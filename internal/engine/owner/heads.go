@@ -162,7 +162,7 @@ func (o *Owner) change(h *head, effect *record.Effect, w *entry.Write) {
 	}
 	o.env.Cache.Set(o.cacheKey(h.id), h.latest, h.entry)
 	if record.Marked(w.Head) {
-		o.applied.Expiring, o.deadlineSet = true, o.env.Now.Mono
+		o.applied.Expiring, o.deadlineSet, o.standstill.deadlineEntry = true, o.env.Now.Mono, open.number
 	}
 	w.Key, w.Events = h.key, effect.Events
 }

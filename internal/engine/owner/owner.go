@@ -59,12 +59,13 @@ type Owner struct {
 
 	applied Applied
 	// These two are what the node's clock showed at the last entry.
-	counted clock.Moment
-	jumped  uint64
-	recent  once.Recent
-	reach   reach
-	pending pending
-	tasks   tasks
+	counted    clock.Moment
+	jumped     uint64
+	standstill standstill
+	recent     once.Recent
+	reach      reach
+	pending    pending
+	tasks      tasks
 	// notBefore is a time that no later decision may be logged before, such as one in another shard's log.
 	notBefore uint64
 	// erasedAt is at or above the seq of every erasure's note so far, and below those to come.
@@ -203,6 +204,7 @@ func (o *Owner) Tick() {
 	if span, due := o.reach.sweep(now.Mono); due {
 		o.recent.Sweep(now.Cluster-uint64(span.Microseconds()), o.pending.applied)
 	}
+	o.leaveOutStandstill()
 	if o.applied.Expiring {
 		o.patrolDeadlines()
 	}

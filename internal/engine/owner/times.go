@@ -23,6 +23,7 @@ func (o *Owner) times() *entry.Times {
 			return &open.times
 		}
 	}
+	o.leaveOutStandstill()
 	next := &o.env.times
 	if last := o.pending.last; last != nil {
 		*next = last.times
@@ -46,7 +47,7 @@ func unloggedJump(now *clock.Now, applied *Applied) uint64 {
 	return now.LastJump
 }
 
-// Counted returns the moment of the last entry.
+// Counted returns the moment from which the odometer counts. That is no earlier than the last entry.
 func (o *Owner) Counted() clock.Moment { return o.counted }
 
 // LogTime makes sure that an entry is proposed, if only to carry the time.

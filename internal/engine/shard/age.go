@@ -17,6 +17,14 @@ func (r *Replica) tellAge(m *wire.RaftMessage) {
 	}
 }
 
+// countFromLateCommit is for each entry of writes that a leader applies. If it commits only now what it left waiting as an
+// earlier owner, the deadlines in that count from now. Any other heir must assume that the entry has been committed for long.
+func (o *ownership) countFromLateCommit() {
+	if o.owner == nil && o.state.Applied.Term == o.leftDeadlineIn {
+		*o.got = clock.Moment(o.env.Owners.Now.Stopwatch)
+	}
+}
+
 func (r *Replica) hearAge(m *wire.RaftMessage) {
 	if m.Age != 0 && r.endsWith(m.Last) {
 		r.got = min(r.got, r.roster.env.Owners.Now.Moment-clock.Moment(m.Age))

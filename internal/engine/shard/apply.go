@@ -55,6 +55,7 @@ func (h host) applyWrites(data []byte) error {
 	env.Store.Apply(state.Shard, data)
 	env.Stale.Applied(state.Shard, data)
 	if h.raft.Leads() {
+		h.leader.ownership.countFromLateCommit()
 		h.leader.ownership.applied()
 	}
 	return nil

@@ -3,11 +3,14 @@ package sim
 import (
 	"time"
 
+	"github.com/parcelwise/waybill/internal/base/timeout"
+	"github.com/parcelwise/waybill/internal/engine/shard"
 	"github.com/parcelwise/waybill/internal/model/entry"
 )
 
 // A shard's odometer and its two edges decide what is destroyed. So each entry's are held to true time.
-// Over no span may the odometer gain on that. It must keep up during a spell: while the shard has one owner, and that is steady.
+// Over no span may the odometer gain on that. It must keep up during a spell: while the shard has one owner, and that is steady,
+// serves and commits. It must stand still while the shard is closed.
 
 // steadySpell is such a time.
 type steadySpell struct {
@@ -28,7 +31,9 @@ type reading struct {
 
 func (w *world) watchSpell(l *ledger) {
 	var owner *process
-	if m := w.owner(l.shard); m != nil && m.process.steadyFrom != 0 {
+	if m := w.owner(l.shard); m == nil {
+		l.standing.closedAt = nil
+	} else if !w.mayStand(l, m.process.core.Replica(l.shard)) && m.process.steadyFrom != 0 {
 		owner = m.process
 	}
 	if owner == nil {
@@ -36,6 +41,32 @@ func (w *world) watchSpell(l *ledger) {
 	} else if owner != l.spell.owner {
 		l.spell = steadySpell{owner: owner, from: w.now}
 	}
+}
+
+// standing is what a watch has seen of the reasons for which a shard's odometer stands still.
+type standing struct {
+	// closedAt was the last entry when the shard was first seen closed, and is nil if it is not. It has been open since opened.
+	closedAt *loggedEntry
+	opened   time.Duration
+	// waitsBehind was the last entry when others began to wait for their commit, at waitsFrom.
+	waitsBehind *loggedEntry
+	waitsFrom   time.Duration
+}
+
+// mayStand reports whether a shard is closed, has only just opened, or has committed nothing for a second although entries wait.
+func (w *world) mayStand(l *ledger, owner *shard.Replica) bool {
+	s := &l.standing
+	if !owner.Fenced() {
+		s.closedAt = nil
+	} else if s.opened = w.now + watchPeriod; s.closedAt == nil || s.closedAt.term != l.last.term {
+		s.closedAt = l.last
+	} else if counted := micros(l.last.times.Odometer() - s.closedAt.times.Odometer()); s.closedAt.times.Fence != 0 && counted > w.mostCounted(0) {
+		w.violate(OnTime, "the odometer of shard %d has counted %v while the shard was closed", l.shard, counted)
+	}
+	if len(owner.Log().Unapplied()) == 0 || s.waitsBehind != l.last {
+		s.waitsBehind, s.waitsFrom = l.last, w.now
+	}
+	return s.opened != 0 && w.now < s.opened+timeout.Longest || w.now-s.waitsFrom >= time.Second-2*watchPeriod
 }
 
 // mostCounted returns the most that an odometer may count in a span of true time.

@@ -29,6 +29,7 @@ type ledger struct {
 	closedFrom, closedUntil time.Duration
 	// Entries after beforeFork are not in a copy of the cluster.
 	beforeFork uint64
+	standing   standing
 	// groups has each membership that the shard has had, oldest first.
 	groups []era
 	// settled is the latest of them that an owner has called settled.

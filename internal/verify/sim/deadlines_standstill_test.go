@@ -1,0 +1,51 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/parcelwise/waybill/api"
+)
+
+// In these stories a write with a deadline waits in the log, while most nodes run on.
+
+func (s script) stampedFor(m *machine, life time.Duration) *write {
+	wr := s.stamped(m)
+	wr.request.Ops = append(wr.request.Ops, expireOp(uint32(life.Seconds())))
+	return wr
+}
+
+// livesOnceApplied demands that the record has its life from when its write is first applied, and then ends.
+func (s script) livesOnceApplied(m *machine, life time.Duration) {
+	s.until("the write applies", func() bool { return s.deadline(s.keys[0]).due != 0 })
+	s.runFor(life - 2*time.Second)
+	s.NotNil(s.read(m).GetRecord(), "the record is gone before its time")
+	s.runFor(5 * time.Second)
+	s.NotNil(s.read(m).GetNotFound())
+}
+
+func TestALifeCountsFromACommitThatWaitedForDisks(t *testing.T) {
+	tell(t, 3, func(s script) {
+		owner, first, second := s.cast()
+		wr := s.stampedFor(owner, 10*time.Second)
+		first.stall(8 * time.Second)
+		second.stall(8 * time.Second)
+		s.submit(owner, wr.copy(), wr, nil)
+		s.livesOnceApplied(owner, 10*time.Second)
+		s.Equal(api.Outcome_APPLIED, s.ask(owner, wr.copy(), wr).Outcome)
+	})
+}
+
+func TestALifeCountsFromACommitThatWaitedForAMajority(t *testing.T) {
+	tell(t, 7, func(s script) {
+		owner, first, second := s.cast()
+		wr := s.stampedFor(owner, 20*time.Second)
+		first.stop(killed)
+		second.stop(killed)
+		s.submit(owner, wr.copy(), wr, nil)
+		s.runFor(15 * time.Second)
+		first.start()
+		second.start()
+		s.livesOnceApplied(owner, 20*time.Second)
+	})
+}
