@@ -54,7 +54,7 @@ func TestMentionedPagesExist(t *testing.T) {
 
 func TestPagesAreShort(t *testing.T) {
 	eachFile(t, func(path, text string) {
-		if strings.HasPrefix(path, "../docs/") && filepath.Ext(path) == ".md" {
+		if strings.HasPrefix(path, "../docs/") && filepath.Ext(path) == ".md" && path != "../docs/known-issues.md" { // No open bug may be left out for room.
 			assert.LessOrEqual(t, len(strings.Fields(text)), 2000, "the words of %s", path)
 		}
 	})
