@@ -31,6 +31,12 @@ func (n *Node) openRevocations() *revocation.Spreader {
 	return &revocation.Spreader{
 		List:        revocation.Open(n.directory.Revocations(), n.config.Logger),
 		ClusterTime: n.Witnessed,
+		Cluster: func() string {
+			if layout := n.catalog.Map(); layout != nil {
+				return layout.ID
+			}
+			return ""
+		},
 		Owed: func() revocation.Entries {
 			if layout := n.catalog.Map(); layout != nil && layout.Restore != nil {
 				return layout.Restore.Revokes

@@ -85,6 +85,23 @@ func TestAFailedSaveIsReportedAndMadeUp(t *testing.T) {
 	require.True(t, open(l.path).Revoked(token.Claims{Name: "a", Issued: now}))
 }
 
+func TestADetachedCopyRevokesNothingInTheRealCluster(t *testing.T) {
+	now := time.Now()
+	original := &Spreader{List: newList(t), Cluster: func() string { return "REAL" }}
+	mux := http.NewServeMux()
+	original.Register(mux)
+	server := httptest.NewTLSServer(peer.Guard(mux))
+	defer server.Close()
+	for id, passes := range map[string]bool{"COPY": false, "REAL": true} {
+		caller := &Spreader{List: newList(t), Client: server.Client(), Cluster: func() string { return id }, Others: func() []cluster.Node {
+			return []cluster.Node{{PeerAddr: server.Listener.Addr().String()}}
+		}}
+		_, err := caller.Revoke(t.Context(), Revocation{Name: id, Until: now}, now)
+		require.NoError(t, err)
+		require.Equal(t, passes, original.List.Revoked(token.Claims{Name: id, Issued: now}), id)
+	}
+}
+
 func TestANodeThatWasLeftOutLearns(t *testing.T) {
 	now := time.Now()
 	knowing := &Spreader{List: newList(t), Others: func() []cluster.Node { return nil }}

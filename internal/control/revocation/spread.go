@@ -30,6 +30,8 @@ type Spreader struct {
 	List *List
 	// Others returns the other nodes, in a slice that is the caller's to change.
 	Others func() []cluster.Node
+	// Cluster, if set, returns the id of the node's cluster, or "" while it has no map. A detached copy has another, and the same keys.
+	Cluster func() string
 	// Client reaches peer ports.
 	Client *http.Client
 	// ClusterTime, if set, returns one that has surely passed, in microseconds since 1970, or 0.
@@ -49,6 +51,9 @@ func (s *Spreader) now() time.Time {
 // Register adds the handlers to the peer port.
 func (s *Spreader) Register(mux *http.ServeMux) {
 	mux.HandleFunc("GET "+peerPath, func(w http.ResponseWriter, r *http.Request) {
+		if s.refusesStranger(w, r) {
+			return
+		}
 		if current := s.List.current.Load(); r.Header.Get("If-None-Match") == current.digest {
 			w.WriteHeader(http.StatusNotModified)
 		} else {
@@ -56,10 +61,30 @@ func (s *Spreader) Register(mux *http.ServeMux) {
 		}
 	})
 	mux.HandleFunc("POST "+peerPath, func(w http.ResponseWriter, r *http.Request) {
+		if s.refusesStranger(w, r) {
+			return
+		}
 		if err := s.take(r.Body); err != nil {
 			http.Error(w, err.Error(), http.StatusInternalServerError)
 		}
 	})
+}
+
+func (s *Spreader) cluster() string {
+	if s.Cluster == nil {
+		return ""
+	}
+	return s.Cluster()
+}
+
+// refusesStranger lets a caller pass that names no cluster, as one without a map does.
+func (s *Spreader) refusesStranger(w http.ResponseWriter, r *http.Request) bool {
+	ours, theirs := s.cluster(), r.URL.Query().Get("cluster")
+	if ours == "" || theirs == "" || ours == theirs {
+		return false
+	}
+	http.Error(w, "this node is of another cluster", http.StatusConflict)
+	return true
 }
 
 func (s *Spreader) take(body io.Reader) error {
@@ -131,6 +156,6 @@ func (s *Spreader) spread(ctx context.Context, news Entries) (missed []string, e
 }
 
 func (s *Spreader) call(ctx context.Context, node cluster.Node, news []byte) error {
-	_, err := exchange(ctx, s.Client, node, peerPath, s.List.current.Load().digest, news, s.take)
+	_, err := exchange(ctx, s.Client, node, peerPath+"?cluster="+s.cluster(), s.List.current.Load().digest, news, s.take)
 	return err
 }
