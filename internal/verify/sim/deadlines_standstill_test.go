@@ -40,12 +40,11 @@ func TestALifeCountsFromACommitThatWaitedForAMajority(t *testing.T) {
 	tell(t, 7, func(s script) {
 		owner, first, second := s.cast()
 		wr := s.stampedFor(owner, 20*time.Second)
-		first.stop(killed)
-		second.stop(killed)
+		// If the two returned together, they could elect one of themselves and drop the write.
+		s.isolate(first, 15*time.Second)
+		s.isolate(second, 30*time.Second)
 		s.submit(owner, wr.copy(), wr, nil)
 		s.runFor(15 * time.Second)
-		first.start()
-		second.start()
 		s.livesOnceApplied(owner, 20*time.Second)
 	})
 }
