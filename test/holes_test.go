@@ -172,3 +172,17 @@ func TestAHarmedClusterMendsItselfInARollingUpgrade(t *testing.T) {
 	}
 	q.requireEveryReplicaWhole()
 }
+
+// Version 1.4.0 sets its whole store aside at the first hole.
+func TestSalvageCountsTheShardsWithHoles(t *testing.T) {
+	effort.SkipUnlessThorough(t)
+	t.Parallel()
+	q := newQueues(t, binary)
+	n1 := q.Node("n1")
+	q.makeHoles(n1, 1, 3)
+	id := q.report(q.Node("n2")).Cluster
+	require.NoError(t, os.Rename(filepath.Join(n1.Dir, "data"), filepath.Join(n1.Dir, "set-aside-1-of-"+id)))
+	require.Contains(t, q.salvage(n1).succeeds(), "4 replicas, 2 of them damaged")
+	q.restart(n1)
+	q.requireEveryReplicaWhole()
+}

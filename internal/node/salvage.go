@@ -49,11 +49,7 @@ func Salvage(folder string, acceptLoss bool, logger *slog.Logger) (got Salvaged,
 	}
 	defer func() { err = errors.Join(err, dir.Close()) }()
 	err = dir.BringBack(filepath.Base(folder), func(paths directory.Salvage) (id identity.Identity, err error) {
-		budget := splitMemory(MinMemory)
-		data, checkpoint, err := store.Open(store.Config{
-			FS: files, Dir: paths.Store, CacheSize: budget.blocks, FilterMemory: budget.filters, StageMemory: budget.staging,
-			Logger: logger, OnFailure: func(error) {}, // Its methods then return the error.
-		})
+		data, checkpoint, err := openSearched(files, paths.Store, logger)
 		if err != nil {
 			return id, err
 		}
@@ -77,6 +73,28 @@ func Salvage(folder string, acceptLoss bool, logger *slog.Logger) (got Salvaged,
 		return id, catalog.Salvage(paths.Catalog, dir.Catalog(), paths.OldCatalog)
 	})
 	return got, err
+}
+
+// openSearched returns a store that has been searched for damage, and so knows all the shards that it has lost.
+func openSearched(files vfs.FS, dir string, logger *slog.Logger) (*store.Store, state.Checkpoint, error) {
+	budget := splitMemory(MinMemory)
+	for damaged := -1; ; {
+		data, checkpoint, err := store.Open(store.Config{
+			FS: files, Dir: dir, CacheSize: budget.blocks, FilterMemory: budget.filters, StageMemory: budget.staging,
+			Logger: logger, OnFailure: func(error) {}, // Its methods then return the error.
+		})
+		if err != nil {
+			return nil, checkpoint, err
+		}
+		if err = data.AwaitScrub(); err == nil {
+			return data, checkpoint, nil
+		}
+		before := damaged
+		damaged = len(data.Damaged())
+		if closing := data.Close(); closing != nil || !errors.Is(err, state.ErrBadBlock) || damaged == before {
+			return nil, checkpoint, errors.Join(err, closing)
+		}
+	}
 }
 
 // count returns the disk that the replicas are bound to, as the identity may be what was damaged.

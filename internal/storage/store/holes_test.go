@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -50,12 +49,11 @@ func TestOneScrubFindsAllShardsWithHoles(t *testing.T) {
 	t.Parallel()
 	d, disk := spoiltDepot(t)
 	require.NoError(t, d.Close())
-	config, failed := testConfig(disk), make(chan error, 1)
-	config.sizes, config.OnFailure = depotConfig(disk).sizes, func(err error) { failed <- err }
+	config := depotConfig(disk)
+	config.Simulation = nil
 	d.Store, _ = mustOpen(t, config)
-	require.Eventually(t, d.scrubbing.calm.Load, time.Minute, time.Millisecond)
+	err := d.AwaitScrub()
 	require.False(t, d.Checked())
-	err := <-failed
 	require.ErrorIs(t, err, state.ErrBadBlock)
 	require.NotErrorIs(t, err, state.ErrDamaged)
 	require.Equal(t, []uint32{0, 1}, d.reopen(disk))

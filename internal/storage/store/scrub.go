@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -30,6 +31,8 @@ const (
 type scrubbing struct {
 	// calm is set once the first scrub has ended. That one hurries, as far as Config.Pace lets it, since the node is not ready meanwhile.
 	calm atomic.Bool
+	// first ends with that scrub, or when the store is closed.
+	first sync.WaitGroup
 	// unchecked is the size of the tables that the present scrub has yet to read.
 	unchecked atomic.Uint64
 	// reached is the id of the segment that was checked last. Commits save it, and the next scrub begins behind it.
@@ -42,10 +45,18 @@ func (s *Store) Checked() bool {
 	return s.scrubbing.calm.Load() && s.old.segments.Load() == 0 && s.failure.check() == nil
 }
 
+// AwaitScrub waits for the end of the first scrub, and returns the store's failure, if any.
+func (s *Store) AwaitScrub() error {
+	s.scrubbing.first.Wait()
+	return s.failure.check()
+}
+
 // keepScrubbing checks every table and every pointer at once and then now and again, until ctx
 // ends. Most tables are seldom merged and followers never read, so damage
 // could otherwise lie unseen until the other replicas were gone too.
 func (s *Store) keepScrubbing(ctx context.Context) {
+	endFirst := sync.OnceFunc(s.scrubbing.first.Done)
+	defer endFirst()
 	for readers := scrubReaders; ; readers = 1 {
 		err := s.scrub(readers, func() *throttle { return newThrottle(ctx, s.paceAs(scrubReaders), &s.scrubbing.calm) })
 		if err == nil {
@@ -56,6 +67,7 @@ func (s *Store) keepScrubbing(ctx context.Context) {
 		}
 		s.failure.report(err)
 		s.scrubbing.calm.Store(true)
+		endFirst()
 		if sleep.For(ctx, scrubPause) != nil {
 			return
 		}

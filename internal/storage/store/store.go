@@ -132,6 +132,7 @@ func Open(config Config) (*Store, state.Checkpoint, error) {
 	checkpoint := s.view.checkpoint()
 	if s.simulation == nil {
 		s.background.Go(func() { s.keepTidy(s.ctx) })
+		s.scrubbing.first.Add(1)
 		s.background.Go(func() { s.keepScrubbing(s.ctx) })
 	}
 	return s, checkpoint, nil
