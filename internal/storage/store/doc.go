@@ -97,12 +97,13 @@
 //  6. A cut, and an erased record's empty head, stay until no older segment may have the record.
 //  7. In a slot, a client's completion records rise from segment to segment to tape.
 //  8. A slot with data is never handed out again. Whatever is in a slot that
-//     neither a shard nor a staged snapshot holds is garbage (slots.go).
+//     neither a shard nor a staged snapshot holds is garbage. Only live.go says which those are,
+//     and a chore asks it again before it commits.
 //  9. A completion record goes only when a durable summary has given it up.
 //  10. The first error ends the store (failure.go). No write follows a failed one.
 //  11. A pointer that no cut hides finds its events, in the one event file that covers its origin and its record.
 //     While a merge of runs is unfinished two may, and then the merged one counts.
-//     An event that has no such pointer never gets one again.
+//     An event that has no such pointer never gets one again. With -tags invariants, each commit checks this (invariants.go).
 //
 // The node takes no writes while a checkpoint is far behind, and all replicas do the same work. So a checkpoint
 // reads nothing, and its cost is in line with what it saves, whatever the operations. work_test.go counts.
@@ -137,6 +138,9 @@
 // round after a start (scrub.go). A pack is bad if it fails its checksum, or if the disk cannot return it. That costs
 // the shards that may be in it (salvage.go). A bad manifest or a missing file costs the whole store.
 //
+// The scrub then follows every pointer, and so does the receiver of a snapshot before it installs that (holes.go).
+// A pointer that finds no events costs only its shard.
+//
 // # Locks
 //
 // The lock writing is held for a commit, with its syncs, and for a survey. After it comes mu, around the view
@@ -147,6 +151,7 @@
 // model_test.go runs random calls on the store and on the model, with crashes. fault_test.go fails
 // each write and spoils each file. layout_test.go grows stores of several levels.
 // event_file_test.go repeats the fault tests in format 9, and searches the disk for erased text. event_crash_test.go
-// does so after a crash at each write of a patch, a sweep and a merge of runs. The simulator runs whole
-// clusters on this store, with packs of a few bytes (simulation.go).
+// does so after a crash at each write of a patch, a sweep and a merge of runs. concurrent_test.go and
+// arrivals_at_once_test.go use real threads, on a disk whose operations take time. The simulator runs whole
+// clusters on this store, with packs of a few bytes (simulation.go). It never switches tasks within a commit.
 package store
