@@ -129,7 +129,7 @@ func TestNeedlessSalvageLosesNothing(t *testing.T) {
 	n1.Kill()
 	n2.Kill()
 	require.NoError(t, os.Rename(old, filepath.Join(n1.Dir, "set-aside-1")))
-	c.salvage(n1, "--accept-loss").succeeds()
+	c.salvage(n1, "--accept-loss", "--replace-newer").succeeds()
 
 	require.NoError(t, n1.Restart())
 	require.NoError(t, n3.Restart())
@@ -141,6 +141,43 @@ func TestNeedlessSalvageLosesNothing(t *testing.T) {
 	log, err := os.ReadFile(n1.Log)
 	require.NoError(t, err)
 	require.NotContains(t, string(log), "setting the data aside")
+}
+
+// refilledSince returns a cluster whose n1 is stopped. It has a folder that it set aside, and newer replicas with a write that the folder lacks.
+func refilledSince(t *testing.T) cluster {
+	c := start(t, devcluster.Config{Shards: 1, Window: shortWindow})
+	n1, old := c.Node("n1"), filepath.Join(t.TempDir(), "old")
+	n1.Kill()
+	require.NoError(t, os.Rename(filepath.Join(n1.Disk(), "data"), old))
+	c.restart(n1)
+	require.Eventually(t, func() bool { return c.whereabouts().Shards[0].Whole }, patience, 100*time.Millisecond)
+	c.Node("n3").Kill()
+	c.collect(n1, parcel)
+	n1.Kill()
+	require.NoError(t, os.Rename(old, filepath.Join(n1.Dir, "set-aside-1")))
+	return c
+}
+
+func TestSalvageLeavesNewerReplicasInPlace(t *testing.T) {
+	effort.SkipUnlessThorough(t)
+	c := refilledSince(t)
+	n1 := c.Node("n1")
+	c.salvage(n1).fails("--replace-newer")
+	c.salvage(n1, "--accept-loss").fails("--replace-newer")
+
+	c.loseDisks(c.Nodes()[1:])
+	begin(t, nil, "shard", "recover", "--accept-loss", "--old-machines-off", c.addr()).succeeds()
+	require.Equal(t, "4000", c.record(n1, parcel).Counters["cod_cents"])
+}
+
+func TestReplicasThatASalvageDisplacesAreKept(t *testing.T) {
+	effort.SkipUnlessThorough(t)
+	c := refilledSince(t)
+	n1 := c.Node("n1")
+	require.Contains(t, c.salvage(n1, "--replace-newer").succeeds(), "stays until you delete it")
+	kept, err := filepath.Glob(filepath.Join(n1.Dir, "set-aside-2-*", "given-up"))
+	require.NoError(t, err)
+	require.Len(t, kept, 1)
 }
 
 // requireWaitForAcceptedLoss starts nodes, which must answer nothing until an operator accepts a loss.
@@ -176,7 +213,7 @@ func TestSalvageOfOldCopiesOnMostNodesWaitsForAnOperator(t *testing.T) {
 	for _, node := range c.Nodes() {
 		node.Kill()
 		require.NoError(t, os.Rename(filepath.Join(old, node.Name), filepath.Join(node.Dir, "set-aside-1")))
-		c.salvage(node).succeeds()
+		c.salvage(node, "--replace-newer").succeeds()
 	}
 	c.requireWaitForAcceptedLoss(c.Nodes()...)
 	require.Equal(t, "4000", c.record(c.Node("n1"), parcel).Counters["cod_cents"])

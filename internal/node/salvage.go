@@ -28,6 +28,8 @@ type Salvaged struct {
 	// Damaged counts those of the Replicas that the store has lost a part of.
 	Replicas, Damaged int
 	LogCut            bool
+	// Displaced means that the node's present data may have had replicas, and is kept until an operator deletes it.
+	Displaced bool
 }
 
 // Salvage has a stopped node go on from a folder that it has set aside, which stays as it is.
@@ -35,7 +37,7 @@ type Salvaged struct {
 // The node comes back as a suspect disk, whose replicas wait for the word of all their peers. That covers
 // whatever it has lost, so its history starts anew: the peers' marks would only condemn it again. But then nothing
 // can show that it is an old copy, so it counts as cut unless the caller accepts a loss.
-func Salvage(folder string, acceptLoss bool, logger *slog.Logger) (got Salvaged, err error) {
+func Salvage(folder string, acceptLoss, replace bool, logger *slog.Logger) (got Salvaged, err error) {
 	if folder, err = filepath.Abs(folder); err == nil {
 		_, err = os.Stat(filepath.Join(folder, "store"))
 	}
@@ -48,7 +50,10 @@ func Salvage(folder string, acceptLoss bool, logger *slog.Logger) (got Salvaged,
 		return got, err
 	}
 	defer func() { err = errors.Join(err, dir.Close()) }()
-	err = dir.BringBack(filepath.Base(folder), func(paths directory.Salvage) (id identity.Identity, err error) {
+	if got.Displaced, err = checkDisplaced(files, dir, replace, logger); err != nil {
+		return got, err
+	}
+	err = dir.BringBack(filepath.Base(folder), got.Displaced, func(paths directory.Salvage) (id identity.Identity, err error) {
 		data, checkpoint, err := openSearched(files, paths.Store, logger)
 		if err != nil {
 			return id, err
@@ -75,14 +80,19 @@ func Salvage(folder string, acceptLoss bool, logger *slog.Logger) (got Salvaged,
 	return got, err
 }
 
+// openStopped opens the store of a node that does not run.
+func openStopped(files vfs.FS, dir string, logger *slog.Logger) (*store.Store, state.Checkpoint, error) {
+	budget := splitMemory(MinMemory)
+	return store.Open(store.Config{
+		FS: files, Dir: dir, CacheSize: budget.blocks, FilterMemory: budget.filters, StageMemory: budget.staging,
+		Logger: logger, OnFailure: func(error) {}, // Its methods then return the error.
+	})
+}
+
 // openSearched returns a store that has been searched for damage, and so knows all the shards that it has lost.
 func openSearched(files vfs.FS, dir string, logger *slog.Logger) (*store.Store, state.Checkpoint, error) {
-	budget := splitMemory(MinMemory)
 	for damaged := -1; ; {
-		data, checkpoint, err := store.Open(store.Config{
-			FS: files, Dir: dir, CacheSize: budget.blocks, FilterMemory: budget.filters, StageMemory: budget.staging,
-			Logger: logger, OnFailure: func(error) {}, // Its methods then return the error.
-		})
+		data, checkpoint, err := openStopped(files, dir, logger)
 		if err != nil {
 			return nil, checkpoint, err
 		}

@@ -24,7 +24,7 @@ func TestDataThatIsBroughtBackRemembersThatItsLogWasCut(t *testing.T) {
 		require.NoError(t, err)
 
 		enough := errors.New("enough")
-		require.ErrorIs(t, d.BringBack(filepath.Base(folders[0]), func(found Salvage) (identity.Identity, error) {
+		require.ErrorIs(t, d.BringBack(filepath.Base(folders[0]), false, func(found Salvage) (identity.Identity, error) {
 			require.Equal(t, cut, found.WasCut)
 			return identity.Identity{}, enough
 		}), enough)

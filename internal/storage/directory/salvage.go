@@ -33,8 +33,8 @@ func (d *Directory) wasCut(folder string) bool {
 }
 
 // BringBack makes a copy of set-aside data the node's own, once mend has made it fit to open, and
-// sets the present data aside in turn. The directory is then good only for Close.
-func (d *Directory) BringBack(name string, mend func(Salvage) (identity.Identity, error)) (err error) {
+// sets the present data aside in turn. With keep, only an operator deletes that. The directory is then good only for Close.
+func (d *Directory) BringBack(name string, keep bool, mend func(Salvage) (identity.Identity, error)) (err error) {
 	names, err := d.list(name)
 	switch of := after(clusterPrefix, names); {
 	case err != nil:
@@ -71,6 +71,11 @@ func (d *Directory) BringBack(name string, mend func(Salvage) (identity.Identity
 	}
 	if err := d.saveIdentityIn(workName, id); err != nil {
 		return err
+	}
+	if keep {
+		if err := d.markGivenUp(); err != nil {
+			return err
+		}
 	}
 	if err := d.setAside(d.Cluster); err != nil {
 		return err

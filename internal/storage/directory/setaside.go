@@ -35,10 +35,14 @@ const givenUpName = "given-up"
 
 // GiveUp sets the data aside now, before anything uses it. It may have writes that no other disk ever had, so only an operator deletes it.
 func (d *Directory) GiveUp() error {
-	if err := d.write(d.path(dataName, givenUpName), nil); err != nil {
+	if err := d.markGivenUp(); err != nil {
 		return err
 	}
 	return d.startAnew()
+}
+
+func (d *Directory) markGivenUp() error {
+	return errors.Join(d.write(d.path(dataName, givenUpName), nil), d.sync(dataName))
 }
 
 func (d *Directory) startAnew() error {
