@@ -149,10 +149,10 @@ func printLoss(w io.Writer, loss backup.Loss) {
 	switch {
 	case loss.Survivor == "":
 		fmt.Fprintf(w, "shard %d: no replica is left\n", loss.Shard)
-	case loss.Time == 0:
-		fmt.Fprintf(w, "shard %d: %s survives, and has no write of it; any may be missing\n", loss.Shard, loss.Survivor)
+	case loss.MissingFrom == 0:
+		fmt.Fprintf(w, "shard %d: %s survives, and knows of no write that committed; any may be missing\n", loss.Shard, loss.Survivor)
 	default:
-		fmt.Fprintf(w, "shard %d: %s survives; writes from %s on may be missing\n", loss.Shard, loss.Survivor, archive.Describe(loss.Time))
+		fmt.Fprintf(w, "shard %d: %s survives; writes from %s on may be missing\n", loss.Shard, loss.Survivor, archive.Describe(loss.MissingFrom))
 	}
 }
 

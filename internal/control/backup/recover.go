@@ -28,8 +28,11 @@ type Loss struct {
 	Shard uint32
 	// Survivor names the node with its most advanced replica, and is empty if none is left.
 	Survivor string
-	// Time is the latest shard time that the survivor has. Writes from then on may be missing.
+	// Time is the latest shard time that the survivor has.
 	Time uint64
+	// MissingFrom is the shard time of its last entry that is known to have committed. Writes from then on may be missing.
+	// Its later entries show nothing, as a deposed owner may have logged them after its successor had acknowledged other writes.
+	MissingFrom uint64
 	// Unsure has the writes that the survivor has, and that none knows to have committed.
 	Unsure []shard.UnsureWrite
 	// Overwritten counts the survivor's writes that another node knows never to have committed. They are left out.

@@ -18,6 +18,7 @@ func (l *Loss) reviveFrom(all []shard.Remains, best int, witnessed shard.TermSta
 	if inDoubt == Drop {
 		from, l.kept = all[surest], committed
 	}
+	l.MissingFrom = from.TimeAt(committed)
 	if l.node, l.Time = from.Replica.Node(), from.Time; l.kept != shard.WholeLog {
 		l.Time = from.TimeAt(l.kept)
 	}
