@@ -25,8 +25,9 @@ type Report struct {
 	Unheard []NodeID `json:"unheard,omitempty"`
 	// Stated has, by absent peer, the shards for which it could use its own statement after a reboot, if enough keepers hold that.
 	Stated map[NodeID][]uint32 `json:"stated,omitempty"`
-	// Kept has, by author, the peers about which it holds statements as a keeper.
-	Kept map[NodeID][]NodeID `json:"kept,omitempty"`
+	// Kept has, by author, the peers about which it holds statements as a keeper. Those in KeptPartly hold only for replaced disks.
+	Kept       map[NodeID][]NodeID `json:"kept,omitempty"`
+	KeptPartly map[NodeID][]NodeID `json:"kept_partly,omitempty"`
 	// Accuser last showed a mark from which its disk has forked.
 	Accuser NodeID `json:"accuser,omitempty"`
 	// LogsDiffer means that it showed no mark, but a log of another history.

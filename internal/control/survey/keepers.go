@@ -106,7 +106,9 @@ func (s *Survey) isKept(author, peer cluster.NodeID) bool {
 	keepers := s.Map.Keepers
 	knowsKeepers := func(id cluster.NodeID) bool { return s.Reports[id].Revision >= keepers.Revision }
 	return keepers.InForce() && knowsKeepers(author) && keepers.List.Most(func(k cluster.Keeper) bool {
-		return s.runs(k) && knowsKeepers(k.Node) && slices.Contains(s.Reports[k.Node].Kept[author], peer)
+		report := s.Reports[k.Node]
+		holds := slices.Contains(report.Kept[author], peer) || s.Answered(peer) && slices.Contains(report.KeptPartly[author], peer)
+		return s.runs(k) && knowsKeepers(k.Node) && holds
 	})
 }
 

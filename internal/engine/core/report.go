@@ -41,7 +41,8 @@ func (c *Core) Report() cluster.Report {
 	}
 	report.Copies = c.snapshots.copies()
 	report.Slow, report.Waits = c.Slow(), c.waits()
-	report.Unheard, report.Stated, report.Kept = c.longUnheard(), c.stated(), c.statements.table.KeptAbout()
+	report.Unheard, report.Stated = c.longUnheard(), c.stated()
+	report.Kept, report.KeptPartly = c.statements.table.KeptAbout()
 	if report.Slow {
 		report.SlowBecause = cmp.Or(c.peers.SlowBecause(), "its disk was full, answered no reads, or fell too far behind to take writes")
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/engine/liveness"
+	"github.com/parcelwise/waybill/internal/engine/membership"
 	"github.com/parcelwise/waybill/internal/engine/statement"
 	"github.com/parcelwise/waybill/internal/storage/identity"
 )
@@ -17,6 +18,8 @@ type statements struct {
 	table statement.Table
 	// stateAt and askAt are when the replicas are next searched for what to state, and for whom to ask about.
 	stateAt, askAt time.Duration
+	// replacedAt is when they are next searched even if no peer is lost, for voters on replaced disks.
+	replacedAt time.Duration
 	// spared are the nodes that some replica has gone on without, by a statement, since the doubt began.
 	spared []cluster.NodeID
 	// greeted is the latest revision of the keepers that a peer had when this run first heard it.
@@ -26,7 +29,7 @@ type statements struct {
 func (c *Core) startStatements() {
 	self := cluster.Keeper{Node: c.config.Self, Disk: c.config.Identity.Disk}
 	c.statements.table = *statement.New(self, c.config.Nonce, c.layout.Keepers, c.peers.Agreed)
-	c.peers.ListenIf(c.statements.table.Listens)
+	c.peers.ListenIf(func(node cluster.NodeID) bool { return c.statements.table.Listens(node, c.peers.Mark(node).Disk) })
 }
 
 // resetStatements is for a relapse.
@@ -69,26 +72,55 @@ func (c *Core) tendLinks() {
 	if c.round.beat && now >= s.stateAt {
 		c.state() // This comes first, as a link that closes in this round may have let messages in for the lanes.
 	}
-	c.peers.EachFellow(func(node cluster.NodeID, able bool) { s.table.Tend(node, able, now) })
+	c.peers.EachFellow(func(node cluster.NodeID, able bool) {
+		disk := c.peers.Mark(node).Disk
+		s.table.Tend(node, disk, able, now, func() bool { return c.hasVoterOnAnotherDisk(node, disk) })
+	})
 	if c.config.Identity.Doubted() && c.hasWaited() && now >= s.askAt {
 		s.askAt = now + timeout.Tick
-		var fellows []cluster.NodeID
-		c.peers.EachFellow(func(node cluster.NodeID, _ bool) { fellows = append(fellows, node) })
-		for _, wait := range c.waits() {
-			if wait.Silent {
-				s.table.Ask(wait.For, fellows)
+		c.askKeepers()
+	}
+}
+
+func (c *Core) hasVoterOnAnotherDisk(node cluster.NodeID, disk cluster.DiskID) bool {
+	replaced := func(m membership.Member) bool { return m.Votes() && m.ID.Node() == node && m.Disk != disk }
+	return slices.ContainsFunc(c.slots, func(s *slot) bool {
+		return s.replica != nil && slices.ContainsFunc(s.replica.Summary().Group.Members, replaced)
+	})
+}
+
+// askKeepers asks about each silent node that is waited for. A replica may wait for one only because a voter
+// has lost its disk, so the node then also asks about the disks of the voters that have not answered.
+func (c *Core) askKeepers() {
+	table := &c.statements.table
+	silent := slices.DeleteFunc(c.waits(), func(w cluster.Wait) bool { return !w.Silent })
+	var fellows []cluster.NodeID
+	c.peers.EachFellow(func(node cluster.NodeID, _ bool) { fellows = append(fellows, node) })
+	var asked []cluster.DiskID
+	for _, wait := range silent {
+		table.Ask(wait.For, 0, fellows)
+		for _, shard := range wait.Shards {
+			for _, m := range c.slots[shard].replica.UnheardVoters() {
+				if !slices.Contains(asked, m.Disk) {
+					asked = append(asked, m.Disk)
+					table.Ask(m.ID.Node(), m.Disk, fellows)
+				}
 			}
 		}
 	}
 }
 
-// state adds to the statement about each lost peer the replicas that it does not cover yet.
+// state adds the replicas that they do not cover yet to the statements about lost peers, and about voters on replaced disks.
 func (c *Core) state() {
 	table, now := &c.statements.table, c.now.Mono
-	if !slices.ContainsFunc(c.standing.watched, func(node cluster.NodeID) bool { return table.Lost(node, now) }) {
+	lost := func(node cluster.NodeID) bool { return table.Lost(node, now) }
+	if slices.ContainsFunc(c.standing.watched, lost) {
+		c.statements.stateAt = now + timeout.Heartbeat
+	} else if now < c.statements.replacedAt {
 		return
 	}
-	c.statements.stateAt = now + timeout.Heartbeat
+	c.statements.replacedAt = now + timeout.Tick
+	var replaced []cluster.NodeID
 	added := map[cluster.NodeID]map[uint32]statement.Position{}
 	for _, s := range c.slots {
 		if s.replica == nil {
@@ -96,7 +128,12 @@ func (c *Core) state() {
 		}
 		for _, m := range s.replica.Summary().Group.Members {
 			node := m.ID.Node()
-			if !table.Lost(node, now) || table.Covers(node, s.shard, s.lastReplica) {
+			if m.Votes() && table.Replaced(node, m.Disk) {
+				replaced = append(replaced, node)
+			} else if !lost(node) {
+				continue
+			}
+			if table.Covers(node, s.shard, s.lastReplica) {
 				continue
 			}
 			if position, known := s.replica.Position(); known {
@@ -107,6 +144,7 @@ func (c *Core) state() {
 			}
 		}
 	}
+	table.EndPartial(replaced)
 	for _, node := range c.standing.watched {
 		if added[node] != nil {
 			c.afterSync(table.State(node, added[node]))

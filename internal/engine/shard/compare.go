@@ -139,7 +139,7 @@ func (r *Replica) noteComparison(from cluster.NodeID, w *Word) {
 	for _, held := range waiting {
 		if held.sender != r.comparisonWith(w.Replica) {
 			r.comparisons.held = append(r.comparisons.held, held)
-		} else if r.roster.env.Statements.Listens(from) {
+		} else if r.roster.env.Statements.Listens(from, r.roster.env.Peers.Mark(from).Disk) {
 			// Words pass a link that has been closed since, but the request must not.
 			r.Step(&held.RaftMessage)
 		}

@@ -72,6 +72,7 @@ func (q inquiry) verdict() verdict {
 			absent = append(absent, node)
 		}
 	}
+	unheard := slices.Concat(absent, gone)
 	if len(gone) > 0 {
 		// Those that could have told of a move may not have.
 		for _, node := range q.mayKnowOfAMove() {
@@ -88,8 +89,11 @@ func (q inquiry) verdict() verdict {
 	}
 	early, cut, stated := q.early(), q.cutWithUs(), q.onTrust(absent)
 	trusted := stated != nil
-	if !trusted {
-		stated = q.statements(absent)
+	if !trusted && len(absent) > 0 {
+		// A statement about a lost voter shows that it has made no move with us, so no other node needs to be asked.
+		if stated = q.statements(unheard); stated != nil {
+			gone = nil
+		}
 	}
 	if stated != nil {
 		absent = nil

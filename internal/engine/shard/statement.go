@@ -30,11 +30,22 @@ func (r *Replica) Position() (statement.Position, bool) {
 func (r *Replica) StatedAbout() (nodes []cluster.NodeID) {
 	q := r.doubt.inquiry()
 	for _, m := range q.group.Members {
-		if m.Votes() && q.env.Statements.Has(m.ID.Node(), q.state.Shard, q.state.Replica) && !q.removed(m.ID.Node()) && !q.hasReadmitted() {
+		if m.Votes() && q.env.Statements.Has(m, q.state.Shard, q.state.Replica) && !q.removed(m.ID.Node()) && !q.hasReadmitted() {
 			nodes = append(nodes, m.ID.Node())
 		}
 	}
 	return nodes
+}
+
+// UnheardVoters returns those whose words the replica still asks for.
+func (r *Replica) UnheardVoters() []membership.Member {
+	if !r.Asks() {
+		return nil
+	}
+	q := r.doubt.inquiry()
+	return slices.DeleteFunc(slices.Clone(q.group.Members), func(m membership.Member) bool {
+		return !m.Votes() || q.spoke(m) || m.ID == q.state.Replica
+	})
 }
 
 // isWhole reports whether the replica has all that it ever acknowledged, and takes part.
@@ -61,7 +72,7 @@ func digestOf(g *membership.Group) uint64 { return xxhash.Sum64(g.Append(nil)) }
 // A statement covers only what this replica and one absent voter have decided by themselves. For all else the
 // voters that did answer must know. So they must be a majority with this replica, and must have forgotten nothing.
 func (q inquiry) statements(absent []cluster.NodeID) map[cluster.NodeID]statement.Position {
-	if len(absent) == 0 || !q.env.Map.Keepers.InForce() || !q.hasMajorityPresent() || q.hasReadmitted() {
+	if !q.env.Map.Keepers.InForce() || !q.hasMajorityPresent() || q.hasReadmitted() {
 		return nil
 	}
 	var witnesses []cluster.NodeID
@@ -81,10 +92,10 @@ func (q inquiry) statements(absent []cluster.NodeID) map[cluster.NodeID]statemen
 			if changing = changing || w.Changing; !w.Whole {
 				return nil
 			}
-		case q.forgot(m) || q.estranged(m):
-			return nil // It has lost its disk, or it runs and may have a mark against ours.
+		case q.removed(node) || q.estranged(m):
+			return nil // It has left the cluster, or it runs and may have a mark against ours.
 		default:
-			p, stated := q.env.Statements.Find(q.state.Shard, q.state.Replica, m.ID, witnesses)
+			p, stated := q.env.Statements.Find(q.state.Shard, q.state.Replica, m, witnesses)
 			if !stated || q.groupAt.Before(p.Applied) && p.Members != digestOf(&q.group) {
 				return nil
 			}
@@ -115,7 +126,7 @@ func (q inquiry) coverChange(found map[cluster.NodeID]statement.Position) bool {
 	for absent, p := range found {
 		for _, m := range q.group.Members {
 			switch w := q.words[m.ID.Node()]; {
-			case m.ID == q.state.Replica || m.Votes() && m.ID.Node() == absent:
+			case m.ID == q.state.Replica || m.Votes() && m.ID.Node() == absent && !q.spoke(m):
 			case !q.spoke(m) || !w.ListsVoters:
 				return false // That is so of a second absent voter too.
 			case !m.Votes() && p.Last.Before(w.Last):

@@ -19,6 +19,8 @@
 //     shard/statement.go has the other conditions on those.
 //  6. Both sides of each exchange must mean the same keepers. Those change in two edits of the map, between which
 //     no statement is made and a link needs half of both lists (cluster.Map.NextKeepers).
+//  7. A link is open to one disk of its peer. If a voter's disk has been replaced, the statement is withdrawn only for the
+//     new one. The partial statement that is left stands in for the lost voter, as a whole one does for a dead voter.
 //
 // To forget a statement is always safe, and only brings back the wait for the absent voter.
 // journal/statements.md has the reasons, and the cases that must still wait.

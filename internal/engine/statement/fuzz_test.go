@@ -8,6 +8,7 @@ import (
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/base/codec"
+	"github.com/parcelwise/waybill/internal/engine/membership"
 )
 
 // The rules are tested in the simulator. This is about mail that no node would send.
@@ -24,10 +25,10 @@ func FuzzReceive(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, mail []byte) {
 		table := New(keepers.List[0], 1, keepers, func(cluster.NodeID) uint64 { return 0 })
-		table.Tend(3, false, time.Second)
+		table.Tend(3, 3, false, time.Second, nil)
 		_ = table.Receive(keepers.List[1], true, append(codec.AppendFixed(nil, table.digest), mail...)) // It must only not panic.
-		require.False(t, table.Listens(3))
-		_, found := table.Find(3, 1<<16|1, 1<<16|3, nil)
+		require.False(t, table.Listens(3, 3))
+		_, found := table.Find(3, 1<<16|1, membership.Member{ID: 1<<16 | 3, Disk: 3}, nil)
 		require.False(t, found, "one keeper is never enough")
 	})
 }

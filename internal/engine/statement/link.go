@@ -27,16 +27,20 @@ const (
 // link is the author's side of its link to one peer.
 type link struct {
 	state state
+	// disk is the one disk of the peer that the link is open or opening to. It is 0 while the link is closed.
+	disk cluster.DiskID
+	// partly is set if the withdrawal is for that disk alone.
+	partly bool
 	// lostAt is when the peer was first seen not to be able, or 0 while it is.
 	lostAt time.Duration
-	// id names the withdrawal while the link is opening, and the latest version of the statement while it is closed.
+	// id names the withdrawal while the link is opening, and the latest version of the statement at other times.
 	id uint64
 	// sendAt is when the withdrawal or the offer is next repeated.
 	sendAt time.Duration
 
 	// dropped has the nodes that have answered the withdrawal.
 	dropped []cluster.Keeper
-	// stated is the statement. Covered also has what will be added to it once the log is synced.
+	// stated is the statement, which holds for all the peer's other disks. Covered also has what will be added to it once the log is synced.
 	stated, covered positions
 }
 
@@ -47,24 +51,26 @@ func (t *Table) lookUp(peer cluster.NodeID) *link {
 	return nil
 }
 
-// Listens reports whether a node's Raft messages may be heard.
-func (t *Table) Listens(peer cluster.NodeID) bool {
+// Listens reports whether the Raft messages from a node's disk may be heard.
+func (t *Table) Listens(peer cluster.NodeID, disk cluster.DiskID) bool {
 	if l := t.lookUp(peer); l != nil {
-		return l.state == open
+		return l.state == open && l.disk == disk
 	}
 	return t.startOpen
 }
 
 // Tend opens or closes the link to a peer, which is able if it is in contact and fit. It must be called often for
 // each node that may share a shard with this one, and only after the Raft messages that Listens let in have been handled.
-func (t *Table) Tend(peer cluster.NodeID, able bool, now time.Duration) {
+//
+// Disk is the one that the peer was last heard from. Replaces reports whether a replica here has a voter on another disk of that peer.
+func (t *Table) Tend(peer cluster.NodeID, disk cluster.DiskID, able bool, now time.Duration, replaces func() bool) {
 	if !t.hasKeepers() {
 		return
 	}
 	l := t.lookUp(peer)
 	if l == nil {
 		if l = new(link); t.startOpen {
-			l.state = open
+			l.state, l.disk = open, disk
 		}
 		t.links = append(t.links, make([]*link, max(int(peer)+1-len(t.links), 0))...)
 		t.links[peer] = l
@@ -73,8 +79,8 @@ func (t *Table) Tend(peer cluster.NodeID, able bool, now time.Duration) {
 		l.lostAt = 0
 	}
 	switch {
-	case able && l.state == closed:
-		*l = link{state: opening, id: t.newID()}
+	case able && (l.state == closed || l.disk != disk):
+		*l = link{state: opening, disk: disk, partly: replaces(), id: t.newID()}
 	case l.isLost(now) && l.state != closed:
 		*l = link{lostAt: l.lostAt}
 	}
@@ -85,7 +91,7 @@ func (t *Table) Tend(peer cluster.NodeID, able bool, now time.Duration) {
 		t.withdraw(peer, l)
 	case len(l.stated) > 0:
 		l.sendAt = now + timeout.Tick // That refills a keeper that has restarted.
-		t.tellKeepers(message{kind: offer, peer: peer, id: l.id})
+		t.tellKeepers(message{kind: offer, peer: peer, disk: tagOf(l.disk), id: l.id})
 	}
 }
 
@@ -93,10 +99,14 @@ func (l *link) isLost(now time.Duration) bool { return l.lostAt != 0 && now-l.lo
 
 func (t *Table) withdraw(peer cluster.NodeID, l *link) {
 	var asked []cluster.NodeID
+	m := message{kind: withdraw, peer: peer, id: l.id}
+	if l.partly {
+		m.disk = tagOf(l.disk)
+	}
 	for _, k := range slices.Concat(t.keepers.List, t.keepers.Next) {
 		if !t.isEnd(k, peer) && !slices.Contains(l.dropped, k) && !slices.Contains(asked, k.Node) {
 			asked = append(asked, k.Node)
-			t.send(k.Node, message{kind: withdraw, peer: peer, id: l.id})
+			t.send(k.Node, m)
 		}
 	}
 }
@@ -109,7 +119,7 @@ func (t *Table) noteWithdrawn(from cluster.Keeper, m message) {
 	l.dropped = append(l.dropped, from)
 	holdsNone := func(k cluster.Keeper) bool { return t.isEnd(k, m.peer) || slices.Contains(l.dropped, k) }
 	if t.keepers.List.Half(holdsNone) && t.keepers.Next.Half(holdsNone) {
-		*l = link{state: open, lostAt: l.lostAt}
+		*l = link{state: open, disk: l.disk, lostAt: l.lostAt}
 	}
 }
 
@@ -119,19 +129,34 @@ func (t *Table) Lost(peer cluster.NodeID, now time.Duration) bool {
 	return l != nil && l.state == closed && l.isLost(now) && t.keepers.InForce()
 }
 
-// Covers reports whether the statement about a Lost peer has a replica. A position that it has needs no renewal,
+// Replaced reports whether the node should have a partial statement for the sake of a voter on a peer's disk, as it listens to another.
+func (t *Table) Replaced(peer cluster.NodeID, disk cluster.DiskID) bool {
+	l := t.lookUp(peer)
+	return l != nil && l.state == open && l.disk != disk && t.keepers.InForce()
+}
+
+// EndPartial stops offering the partial statements about all peers but some. It is safe for the keepers to hold on to them.
+func (t *Table) EndPartial(needed []cluster.NodeID) {
+	for peer, l := range t.links {
+		if l != nil && l.state == open && !slices.Contains(needed, cluster.NodeID(peer)) {
+			l.stated, l.covered = nil, nil
+		}
+	}
+}
+
+// Covers reports whether the statement about a Lost or Replaced peer has a replica. A position that it has needs no renewal,
 // as the link has been closed since.
 func (t *Table) Covers(peer cluster.NodeID, shard uint32, replica membership.ReplicaID) bool {
 	return t.links[peer].covered[shard].Replica == replica
 }
 
-// Has reports whether the keepers have been offered a statement about a peer that has a replica.
-func (t *Table) Has(peer cluster.NodeID, shard uint32, replica membership.ReplicaID) bool {
-	l := t.lookUp(peer)
-	return l != nil && l.stated[shard].Replica == replica
+// Has reports whether the keepers have been offered a statement that has a replica, and that holds for another member of its shard.
+func (t *Table) Has(other membership.Member, shard uint32, replica membership.ReplicaID) bool {
+	l := t.lookUp(other.ID.Node())
+	return l != nil && l.disk != other.Disk && l.stated[shard].Replica == replica
 }
 
-// State adds replicas' positions, by shard, to the statement about a Lost peer. The caller runs the result once all that the
+// State adds replicas' positions, by shard, to the statement about such a peer. The caller runs the result once all that the
 // node has logged is synced. Until then no keeper is told, since a crash could leave it a position that nobody has.
 func (t *Table) State(peer cluster.NodeID, added map[uint32]Position) (synced func()) {
 	l := t.links[peer]
@@ -139,17 +164,17 @@ func (t *Table) State(peer cluster.NodeID, added map[uint32]Position) (synced fu
 		l.stated, l.covered = positions{}, positions{}
 	}
 	maps.Copy(l.covered, added)
-	stated := l.stated // If the link opens or the keepers change meanwhile, this map is no longer the link's.
+	stated := l.stated // If the link or the keepers change meanwhile, this map is no longer the link's.
 	return func() {
 		maps.Copy(stated, added)
-		if l.state == closed {
+		if l.state != opening {
 			l.id, l.sendAt = t.newID(), 0
 		}
 	}
 }
 
 func (t *Table) deposit(keeper cluster.NodeID, wanted message) {
-	if l := t.lookUp(wanted.peer); l != nil && len(l.stated) > 0 {
-		t.send(keeper, message{kind: deposit, peer: wanted.peer, id: l.id, ticket: wanted.ticket, own: l.stated})
+	if l := t.lookUp(wanted.peer); l != nil && len(l.stated) > 0 && wanted.disk == tagOf(l.disk) {
+		t.send(keeper, message{kind: deposit, peer: wanted.peer, disk: wanted.disk, id: l.id, ticket: wanted.ticket, own: l.stated})
 	}
 }

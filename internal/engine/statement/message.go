@@ -24,16 +24,33 @@ const (
 
 // message is about the link between a peer and whichever of sender and receiver is not the keeper.
 type message struct {
-	kind       kind
-	peer       cluster.NodeID
+	kind kind
+	peer cluster.NodeID
+	// disk is 0 unless the message tells the peer's disks apart. In ask and tell it is the disk that the statement
+	// must hold for. In the others it is the one disk that the author listens to, and that its statement leaves out.
+	disk       diskTag
 	id, ticket uint64
 	// own is by the node that talks with the keeper, and peers by its peer.
 	own, peers positions
 	runs       []Run
 }
 
+// diskTag is as much of a disk's id as fits beside a node's in one number. A program that knows no tags reads only the
+// node. It then drops a whole statement, asks for a whole one and tells of whole ones, and each of those is safe.
+type diskTag uint64
+
+const nodeBits = 16
+
+func tagOf(disk cluster.DiskID) diskTag {
+	if disk == 0 {
+		return 0
+	}
+	return diskTag(max(disk<<nodeBits>>nodeBits, 1))
+}
+
 func (m *message) append(buf []byte) []byte {
-	buf = codec.AppendFixed(codec.AppendUint(append(buf, byte(m.kind)), m.peer), m.id)
+	buf = codec.AppendUint(append(buf, byte(m.kind)), uint64(m.disk)<<nodeBits|uint64(m.peer))
+	buf = codec.AppendFixed(buf, m.id)
 	switch m.kind {
 	case want:
 		return codec.AppendFixed(buf, m.ticket)
@@ -63,7 +80,8 @@ func readRuns(r *codec.Reader) (runs []Run) {
 }
 
 func readMessage(r *codec.Reader) message {
-	m := message{kind: kind(r.Uint()), peer: cluster.NodeID(r.Uint()), id: r.Fixed()}
+	what, peer := kind(r.Uint()), r.Uint()
+	m := message{kind: what, peer: cluster.NodeID(peer), disk: diskTag(peer >> nodeBits), id: r.Fixed()}
 	switch m.kind {
 	case offer, withdraw, withdrawn:
 	case ask:

@@ -22,11 +22,12 @@ type Run struct {
 	Nonce uint64
 }
 
-// subject is a replica whose node has closed its link to a peer.
+// subject is a replica whose node has closed its link to a peer. Disk is 0 if that holds for all the peer's disks.
 type subject struct {
 	shard   uint32
 	replica membership.ReplicaID
 	peer    cluster.NodeID
+	disk    diskTag
 }
 
 type finding struct {
@@ -35,9 +36,9 @@ type finding struct {
 }
 
 // Ask asks the keepers for the statements that this node and a peer have made about each other.
-// The fellows are the nodes whose words the replicas may have.
-func (t *Table) Ask(peer cluster.NodeID, fellows []cluster.NodeID) {
-	question := message{kind: ask, peer: peer, id: t.search.id}
+// Unless disk is 0, a statement need hold only for that disk of the peer. The fellows are the nodes whose words the replicas may have.
+func (t *Table) Ask(peer cluster.NodeID, disk cluster.DiskID, fellows []cluster.NodeID) {
+	question := message{kind: ask, peer: peer, disk: tagOf(disk), id: t.search.id}
 	for _, node := range fellows {
 		if nonce := t.heeded(node); nonce != 0 {
 			question.runs = append(question.runs, Run{node, nonce})
@@ -56,13 +57,13 @@ func (t *Table) noteFound(from cluster.Keeper, m message) {
 		t.search.found, t.search.heeds = map[subject]*finding{}, map[cluster.NodeID][]Run{}
 	}
 	t.search.heeds[from.Node] = m.runs
-	t.search.add(from.Node, m.own, m.peer)
-	t.search.add(from.Node, m.peers, t.self.Node)
+	t.search.add(from.Node, m.own, m.peer, m.disk)
+	t.search.add(from.Node, m.peers, t.self.Node, 0)
 }
 
-func (s *search) add(keeper cluster.NodeID, statement positions, peer cluster.NodeID) {
+func (s *search) add(keeper cluster.NodeID, statement positions, peer cluster.NodeID, disk diskTag) {
 	for shard, p := range statement {
-		key := subject{shard, p.Replica, peer}
+		key := subject{shard, p.Replica, peer, disk}
 		f := s.found[key]
 		if f == nil {
 			f = &finding{furthest: p}
@@ -79,13 +80,14 @@ func (s *search) add(keeper cluster.NodeID, statement positions, peer cluster.No
 //
 // The witnesses are the nodes that have answered for the shard. One of them may run on a disk from a copy of the
 // cluster, which the absent voter could have told. So a keeper counts only if it heeds the same runs of them as we do.
-func (t *Table) Find(shard uint32, own, absent membership.ReplicaID, witnesses []cluster.NodeID) (Position, bool) {
+func (t *Table) Find(shard uint32, own membership.ReplicaID, absent membership.Member, witnesses []cluster.NodeID) (Position, bool) {
 	disagrees := func(keeper cluster.NodeID) bool {
 		return slices.ContainsFunc(witnesses, func(node cluster.NodeID) bool {
 			return !slices.Contains(t.search.heeds[keeper], Run{node, t.heeded(node)})
 		})
 	}
-	for _, key := range [...]subject{{shard, own, absent.Node()}, {shard, absent, own.Node()}} {
+	peer := absent.ID.Node()
+	for _, key := range [...]subject{{shard, own, peer, 0}, {shard, absent.ID, own.Node(), 0}, {shard, own, peer, tagOf(absent.Disk)}} {
 		f := t.search.found[key]
 		if f == nil {
 			continue

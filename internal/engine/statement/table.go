@@ -64,13 +64,15 @@ func (t *Table) TakeKeepers(keepers cluster.Keepers, mayBeOld bool) {
 	for _, l := range t.links {
 		if l != nil && l.state != open {
 			*l = link{lostAt: l.lostAt}
+		} else if l != nil {
+			l.stated, l.covered = nil, nil
 		}
 	}
 }
 
 func (t *Table) useKeepers(keepers cluster.Keepers) {
 	t.keepers, t.digest = keepers, digest(keepers)
-	t.kept.statements, t.search = map[ends]held{}, search{id: t.newID()}
+	t.kept.statements, t.kept.partial, t.search = map[ends]held{}, map[ends]held{}, search{id: t.newID()}
 	clear(t.mail)
 }
 

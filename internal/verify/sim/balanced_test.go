@@ -75,8 +75,7 @@ func (s script) replicasOn(m *machine) (held []membership.ReplicaID) {
 
 func (s script) allServe() bool {
 	seen := s.balancersSurvey()
-	doubted := func(m *machine) bool { return m.process != nil && m.process.directory.Identity.Doubted() }
-	return seen.All(seen.Serves) && !slices.ContainsFunc(s.machines, doubted)
+	return seen.All(seen.Serves)
 }
 
 // rebootIfCovered reboots a machine unless `status` would warn, and demands that every shard serves again.
@@ -97,9 +96,9 @@ func (s script) rebootIfCovered(m *machine) bool {
 		old = slices.Equal(held, s.replicasOn(m)) // A disk that lacks a whole replica is set aside, and so is a second dead node.
 	}
 	// Copies that can wait do so, or the repair would be over after one reboot.
+	rebooting := true
 	for _, other := range s.machines {
-		other.holdsStream = func(sent *stream) bool { return !sent.urgent }
-		defer func() { other.holdsStream = nil }()
+		other.holdsStream = func(sent *stream) bool { return rebooting && !sent.urgent }
 	}
 	if m.stop(powerCut); old {
 		s.putBack(m)
@@ -107,6 +106,8 @@ func (s script) rebootIfCovered(m *machine) bool {
 	s.runFor(pick(s.dice, 0, time.Second, 5*time.Second))
 	m.start()
 	s.awaitThat(fmt.Sprintf("every shard serves after the reboot of %v", m), s.allServe)
+	rebooting = false
+	s.awaitThat("its doubt ends", func() bool { return m.process != nil && !m.process.directory.Identity.Doubted() })
 	return true
 }
 
@@ -165,12 +166,28 @@ func TestMachinesRebootThroughoutARemoval(t *testing.T) {
 	tellBalanced(t, []int{5, 6, 9}, func(s script, dead *machine) {
 		keepers := s.layout().Keepers
 		s.after(s.dice.upTo(time.Second), func() { s.toggleDraining(dead) })
-		s.True(s.rebootIfCovered(s.fellowsOf(dead)[0]))
+		s.rebootIfCovered(s.fellowsOf(dead)[0])
 		s.rebootThroughout(dead, func() bool {
 			emptied := s.isEmptied(dead)()
 			s.True(emptied || s.layout().Keepers.Revision == keepers.Revision, "the keepers change while the dead node votes")
 			return emptied
 		})
+	})
+}
+
+func TestMachinesRebootThroughoutARefillBesideADeadOne(t *testing.T) {
+	tellBalanced(t, []int{7, 9}, func(s script, dead *machine) {
+		fellows := s.fellowsOf(dead)
+		strangers := slices.DeleteFunc(slices.Clone(s.machines), func(m *machine) bool {
+			return m == dead || slices.Contains(fellows, m) || len(s.fellowsOf(m)) == 0
+		})
+		if len(strangers) == 0 { // Every node shares a shard with the dead one, so that must be rebuilt first.
+			s.awaitThat("the dead node is emptied", s.isEmptied(dead))
+			strangers = fellows
+		}
+		refilled := pick(s.dice, strangers...)
+		s.giveUp(refilled)
+		s.rebootThroughout(refilled, func() bool { return s.lacksCopies() == nil && s.isEmptied(dead)() })
 	})
 }
 

@@ -11,12 +11,12 @@ var plantedStatementBugs = []plantedBug{
 	{
 		name: "statement-not-withdrawn", breaks: SameEntries, script: "TestWithdrawnStatementIsNeverUsed",
 		file: "engine/statement/link.go",
-		old:  "*l = link{state: opening, id: t.newID()}", new: "*l = link{state: open}",
+		old:  "*l = link{state: opening, disk: disk,", new: "*l = link{state: open, disk: disk,",
 	},
 	{
 		name: "statement-ignored-by-its-author", breaks: SameEntries, script: "TestWithdrawnStatementIsNeverUsed",
 		file: "engine/statement/link.go",
-		old:  "return l.state == open", new: "return true",
+		old:  "return l.state == open && l.disk == disk", new: "return true",
 	},
 	{
 		name: "statement-needs-one-holder-fewer", breaks: SameEntries, script: "TestWithdrawnStatementIsNeverUsed",
@@ -82,6 +82,21 @@ var plantedStatementBugs = []plantedBug{
 		name: "statement-vouches-for-a-copy", breaks: SameEntries, script: "TestStatementHelpsNoCopyToAMajority",
 		file: "engine/statement/keeper.go",
 		old:  "t.heeded(run.Node) != run.Nonce", new: "false",
+	},
+	{
+		name: "statement-leaves-every-disk-heard", breaks: SameEntries, script: "TestReplacedDiskIsHeardOnlyOnceItsStatementIsWithdrawn",
+		file: "engine/statement/link.go",
+		old:  "*l = link{state: opening, disk: disk,", new: "was := *l\nif l.disk = disk; was.state == open {\nbreak\n}\n*l = link{state: opening, disk: disk,",
+	},
+	{
+		name: "statement-outlives-its-disks-return", breaks: SameEntries, script: "TestReplacedDiskIsHeardOnlyOnceItsStatementIsWithdrawn",
+		file: "engine/statement/keeper.go",
+		old:  "delete(t.kept.partial, link)", new: "",
+	},
+	{
+		name: "statement-holds-for-the-disk-that-it-leaves-out", breaks: SameEntries, script: "TestPartialStatementIsNotAboutTheNewDisk",
+		file: "engine/statement/keeper.go",
+		old:  "disk != 0 && h.except != disk", new: "disk != 0",
 	},
 	{
 		name: "statement-skips-its-voter", breaks: NoPanic, script: "TestDiskIsPutBackBesideADeadMachine",
