@@ -53,6 +53,11 @@ func lostIn(zone string, state *catalog.State, first, seen *survey.Survey) (lost
 	if ownerless := seen.Ownerless(); ownerless > 0 {
 		return lost, refuse(http.StatusServiceUnavailable, "%d of %d shards have no owner to copy them: see `waybill status`", ownerless, state.Shards)
 	}
+	for _, n := range view.Nodes {
+		if first.Reports[n.ID].Space == (cluster.Space{}) && seen.Reports[n.ID].Space == (cluster.Space{}) {
+			return lost, refuse(http.StatusServiceUnavailable, "%s has not measured its disk, so the room that is left is unknown", state.NameOf(n.ID))
+		}
+	}
 	if room, needed := placement.Room(view, state.Shards), state.Replicas*state.Shards; room < needed {
 		return lost, refuse(http.StatusConflict, "the other nodes have room for about %d of the %d replicas: add nodes first", room, needed)
 	}

@@ -147,4 +147,8 @@ func TestADeadNodeIsNoRoomForALostZone(t *testing.T) {
 	}
 	_, err := lostIn("c", z.state, z.survey(3, 6, 7), z.survey(3, 6, 7))
 	assert.ErrorContains(t, err, "room for about 48 of the 60 replicas")
+
+	z.reports[6].Space = cluster.Space{}
+	_, err = lostIn("c", z.state, z.survey(3, 6), z.survey(3, 6))
+	assert.ErrorContains(t, err, "n7 has not measured its disk")
 }
