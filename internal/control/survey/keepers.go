@@ -23,12 +23,12 @@ func (s *Survey) dueKeepers() (next cluster.Keepers, due bool) {
 	return next, changed && (!s.statementsInUse() || !s.keepersSuffice())
 }
 
-// statementsInUse reports whether a node that is down may vote in some shard. Until a shard is placed,
-// its followers may still count a voter that its owner has removed. A node that was removed is waited for by nobody.
+// statementsInUse reports whether a node is down, and some shard may have a voter that can't answer.
+// Until a shard is placed, its followers may still count a voter that its owner has removed.
 func (s *Survey) statementsInUse() bool {
 	allVotersAnswer := func(shard int) bool {
-		voters, known := s.Voters(shard)
-		return known && s.Placed(shard) && !slices.ContainsFunc(voters, s.down)
+		_, absent, known := s.splitVoters(shard)
+		return known && s.Placed(shard) && len(absent) == 0
 	}
 	return s.Map.Keepers.InForce() && s.someNodeIsDown() && !s.All(allVotersAnswer)
 }
@@ -79,15 +79,7 @@ func (s *Survey) Exposed() (count int) {
 // outlastsAReboot is for when some node is down. A replica then needs a statement for each voter that can't answer.
 // For one that has lost its disk it would otherwise ask every node.
 func (s *Survey) outlastsAReboot(shard int) bool {
-	voters, known := s.Voters(shard)
-	var present, absent []cluster.NodeID
-	for i, disk := range s.Shards[shard].Disks {
-		if s.present(voters[i], disk) {
-			present = append(present, voters[i])
-		} else {
-			absent = append(absent, voters[i])
-		}
-	}
+	present, absent, known := s.splitVoters(shard)
 	if !known || len(absent) > 0 && (len(s.Missing(shard)) > len(absent) || !s.Survives(shard)) {
 		return false
 	}
@@ -114,10 +106,17 @@ func (s *Survey) isKept(author, peer cluster.NodeID) bool {
 
 func (s *Survey) runs(k cluster.Keeper) bool { return s.present(k.Node, k.Disk) }
 
-// down reports whether a node is listed, and did not answer.
-func (s *Survey) down(id cluster.NodeID) bool {
-	_, listed := s.Map.Node(id)
-	return listed && !s.Answered(id)
+// splitVoters tells those that have answered from their replicas' disks from the rest.
+func (s *Survey) splitVoters(shard int) (present, absent []cluster.NodeID, known bool) {
+	voters, known := s.Voters(shard)
+	for i, disk := range s.Shards[shard].Disks {
+		if s.present(voters[i], disk) {
+			present = append(present, voters[i])
+		} else {
+			absent = append(absent, voters[i])
+		}
+	}
+	return present, absent, known
 }
 
 func (s *Survey) someNodeIsDown() bool {

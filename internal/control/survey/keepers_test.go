@@ -45,6 +45,10 @@ func TestKeepersStayWhileANodeThatIsDownMayVote(t *testing.T) {
 	require.False(t, drained(ids{1, 2, 9}).changesKeepers())
 
 	s := drained(ids{1, 2, 3})
+	s.Add(cluster.Report{Node: 3, Disk: 103, Revision: 1})
+	require.False(t, s.changesKeepers(), "the owner has yet to notice that a voter's disk is gone")
+
+	s = drained(ids{1, 2, 3})
 	s.Shards[0].Settled = false
 	require.False(t, s.changesKeepers(), "a follower may not know yet that the node has left")
 	s.Shards[0] = Shard{}

@@ -111,9 +111,10 @@ func (s script) rebootIfCovered(m *machine) bool {
 	return true
 }
 
-// rebootThroughout reboots a fellow of one machine at most steps of a repair, until that is done.
+// rebootThroughout reboots a fellow of one machine as soon as `status` allows, and then at most steps of a repair, until that is done.
 func (s script) rebootThroughout(of *machine, done func() bool) {
-	fellows, reboots := s.fellowsOf(of), 0
+	fellows := s.fellowsOf(of)
+	s.awaitThat("`status` allows a reboot", func() bool { return s.rebootIfCovered(pick(s.dice, fellows...)) })
 	for deadline := s.now + 5*time.Minute; !done(); {
 		s.Less(s.now, deadline, "the repair does not end")
 		next, limit := s.steps()+1+s.dice.IntN(2), s.now+3*time.Second
@@ -121,11 +122,8 @@ func (s script) rebootThroughout(of *machine, done func() bool) {
 		if still := s.fellowsOf(of); len(still) > 0 {
 			fellows = still
 		}
-		if s.rebootIfCovered(pick(s.dice, fellows...)) {
-			reboots++
-		}
+		s.rebootIfCovered(pick(s.dice, fellows...))
 	}
-	s.Positive(reboots, "`status` never allowed a reboot")
 }
 
 func (s script) isEmptied(m *machine) func() bool {
@@ -139,7 +137,6 @@ func tellBalanced(t *testing.T, sizes []int, story func(s script, dead *machine)
 				s.startBalancer()
 				_, _, dead := s.cast()
 				s.lose(dead)
-				s.awaitThat("`status` allows a reboot", func() bool { return s.balancersSurvey().Exposed() == 0 })
 				story(s, dead)
 				s.edit(func(layout *cluster.Map) {
 					for i := range layout.Nodes {
@@ -166,11 +163,9 @@ func TestMachinesRebootThroughoutARemoval(t *testing.T) {
 	tellBalanced(t, []int{5, 6, 9}, func(s script, dead *machine) {
 		keepers := s.layout().Keepers
 		s.after(s.dice.upTo(time.Second), func() { s.toggleDraining(dead) })
-		s.rebootIfCovered(s.fellowsOf(dead)[0])
 		s.rebootThroughout(dead, func() bool {
-			emptied := s.isEmptied(dead)()
-			s.True(emptied || s.layout().Keepers.Revision == keepers.Revision, "the keepers change while the dead node votes")
-			return emptied
+			s.True(len(s.fellowsOf(dead)) == 0 || s.layout().Keepers.Revision == keepers.Revision, "the keepers change while the dead node votes")
+			return s.isEmptied(dead)()
 		})
 	})
 }
