@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/parcelwise/waybill/internal/base/timeout"
 )
 
@@ -111,4 +113,57 @@ func TestPartialStatementIsNotAboutTheNewDisk(t *testing.T) {
 		s.apply(a)
 		s.forget(a, refilled)
 	})
+}
+
+// One voter's node changes between two disks, another's disk is put back, and links are cut, all at random. A node that never held
+// the shard stays dead, so no lost voter is taken on trust. The shard may then stop for good, but it must lose no write.
+func TestNoSwapOfDisksBesideADeadNodeLosesAWrite(t *testing.T) {
+	t.Parallel()
+	for seed := range 4 * timings {
+		d := newDice(seed)
+		result := newWorld(keepersShape(pick(d, 7, 8, 9)), d, nil).play(func(w *world) {
+			s := script{world: w, Assertions: require.New(t)}
+			s.runFor(2 * time.Second)
+			s.rest()
+			s.swapAndPutBack()
+		})
+		require.Nil(t, result.Failure, "seed %d: %v", seed, result.Failure)
+	}
+}
+
+func (s script) swapAndPutBack() {
+	a, swapped, c := s.cast()
+	s.lose(s.others()[0])
+	swap := s.replaceAndKeep(swapped, a, c)
+	for _, m := range s.machines {
+		m.holdsStream = func(*stream) bool { return true }
+	}
+	for range 8 {
+		s.heal()
+		if s.dice.chance(0.6) {
+			swap()
+			s.after(pick(s.dice, 0, toState), swapped.start)
+		}
+		if s.dice.chance(0.6) {
+			s.sever(c, a, swapped)
+		}
+		for _, k := range s.others() {
+			if s.dice.chance(0.15) {
+				s.sever(a, k)
+			}
+		}
+		a.backUp()
+		for range 1 + s.dice.IntN(5) {
+			s.writeAt(a)
+			s.runFor(time.Second)
+		}
+		if s.dice.chance(0.5) {
+			if a.stop(powerCut); s.dice.chance(0.7) {
+				s.putBack(a)
+			}
+			a.start()
+		}
+	}
+	s.heal()
+	s.tryWrites(a)
 }
