@@ -18,7 +18,7 @@ type statements struct {
 	table statement.Table
 	// stateAt and askAt are when the replicas are next searched for what to state, and for whom to ask about.
 	stateAt, askAt time.Duration
-	// replacedAt is when they are next searched even if no peer is lost, for voters on replaced disks.
+	// replacedAt is when they are next searched even if no link is closed, for voters on replaced disks.
 	replacedAt time.Duration
 	// spared are the nodes that some replica has gone on without, by a statement, since the doubt began.
 	spared []cluster.NodeID
@@ -113,8 +113,7 @@ func (c *Core) askKeepers() {
 // state adds the replicas that they do not cover yet to the statements about lost peers, and about voters on replaced disks.
 func (c *Core) state() {
 	table, now := &c.statements.table, c.now.Mono
-	lost := func(node cluster.NodeID) bool { return table.Lost(node, now) }
-	if slices.ContainsFunc(c.standing.watched, lost) {
+	if slices.ContainsFunc(c.standing.watched, table.Closed) {
 		c.statements.stateAt = now + timeout.Heartbeat
 	} else if now < c.statements.replacedAt {
 		return
@@ -130,8 +129,8 @@ func (c *Core) state() {
 			node := m.ID.Node()
 			if m.Votes() && table.Replaced(node, m.Disk) {
 				replaced = append(replaced, node)
-			} else if !lost(node) {
-				continue
+			} else if !table.Closed(node) || !table.Lost(node, now) && s.replica.Votes() {
+				continue // A learner does not wait, as its promotion waits for its statement.
 			}
 			if table.Covers(node, s.shard, s.lastReplica) {
 				continue

@@ -21,8 +21,8 @@ type Situation struct {
 	Zone func(cluster.NodeID) string
 	// SomeNodeIsGone reports whether the map lists a node that is not expected back.
 	SomeNodeIsGone func() bool
-	// LearnersMayLackStatements is true until they have had the time to leave theirs with the keepers.
-	LearnersMayLackStatements bool
+	// Unstated are the learners that have not had the time to leave their statements with the keepers.
+	Unstated []ReplicaID
 }
 
 // Step is what the owner should do next. The zero Step is to wait.
@@ -76,7 +76,7 @@ func (s *Situation) Plan() Step {
 	for _, m := range s.Group.Members {
 		if !m.Votes() && s.CaughtUp(m) {
 			step := s.promote(m, surplus)
-			if step.Change != nil && s.LearnersMayLackStatements && s.keepsAnAbsentVoter(step.Change) {
+			if step.Change != nil && slices.Contains(s.Unstated, m.ID) && s.keepsAnAbsentVoter(step.Change) {
 				return Step{} // If the new voter rebooted now, it would wait for that one, and the shard with it.
 			}
 			return step

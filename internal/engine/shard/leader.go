@@ -35,7 +35,7 @@ func (l *leader) init(roster roster, raft *consensus.Raft) {
 	l.roster, l.raft = roster, raft
 	l.ownership = ownership{roster: roster, raft: raft}
 	l.transfer = transfer{roster: roster, raft: raft, ownership: &l.ownership, repair: &l.repair}
-	l.move = move{roster: roster, raft: raft, ownership: &l.ownership, transfer: &l.transfer}
+	l.move = move{roster: roster, raft: raft, ownership: &l.ownership, transfer: &l.transfer, tally: &l.tally}
 	l.repair = repair{roster: roster, raft: raft, move: &l.move}
 	l.tally = tally{roster: roster, raft: raft}
 }

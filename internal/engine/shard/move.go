@@ -25,8 +25,8 @@ const (
 	lagTicks = 3
 	// maxDeparted bounds the replicas waiting to be told. Others ask again.
 	maxDeparted = 8
-	// statementTime is how long a new replica may take to find a voter absent, and to tell the keepers.
-	statementTime = 2 * timeout.Contact
+	// statementTime is how long a new replica may take to leave its statement about an absent voter with the keepers.
+	statementTime = 6 * timeout.Heartbeat
 )
 
 // move is an owner's part in changing its shard's members.
@@ -35,14 +35,15 @@ type move struct {
 	raft      *consensus.Raft
 	ownership *ownership
 	transfer  *transfer
+	tally     *tally
 
 	// proposed is set while a change is in the log and not applied.
 	proposed   bool
 	briskUntil time.Duration
 	// commits has the commit index at the last few ticks, oldest first. It is 0 for those before this term.
 	commits [lagTicks]uint64
-	// learntAt is when a learner was first found to have caught up, since the last change and since all were last live.
-	learntAt time.Duration
+	// learntAt has when each learner was first found to have caught up, since the last change.
+	learntAt map[membership.ReplicaID]time.Duration
 
 	// unannounced is set from when a change is applied until entry settledAt is.
 	// Before that, a restart may make the others forget that it committed.
@@ -59,7 +60,7 @@ func (m *move) hurry() { m.briskUntil = m.now() + briskTime }
 func (m *move) isBrisk() bool { return m.now() < m.briskUntil }
 
 func (m *move) endTerm() {
-	*m = move{roster: m.roster, raft: m.raft, ownership: m.ownership, transfer: m.transfer}
+	*m = move{roster: m.roster, raft: m.raft, ownership: m.ownership, transfer: m.transfer, tally: m.tally}
 }
 
 // resume is for a new owner. The last may have stepped aside in the middle of a move.
@@ -93,7 +94,7 @@ func (m *move) plan() membership.Step {
 		SomeNodeIsGone: func() bool {
 			return slices.ContainsFunc(m.env.Map.Nodes, func(n cluster.Node) bool { return n.Gone })
 		},
-		LearnersMayLackStatements: len(m.env.Map.Keepers.List) > 0 && (m.learntAt == 0 || m.now()-m.learntAt < statementTime),
+		Unstated: m.unstated(),
 	}
 	return situation.Plan()
 }
@@ -101,15 +102,34 @@ func (m *move) plan() membership.Step {
 func (m *move) tick() {
 	copy(m.commits[:], m.commits[1:])
 	m.commits[lagTicks-1] = m.raft.Log().Hard.Commit
+}
+
+// timeLearners starts a learner's time once it answers, since one that is still in doubt states nothing. It starts anew if the node has been away.
+func (m *move) timeLearners() {
 	for _, member := range m.state.Group.Members {
+		at, timed := m.learntAt[member.ID]
 		switch {
-		case member.Votes():
-		case !m.isLive(member):
-			m.learntAt = 0
-		case m.learntAt == 0 && m.holds(m.raft, member, m.recentCommit()):
-			m.learntAt = m.now()
+		case timed && !m.env.Peers.LiveFor(member.ID.Node(), m.now()-at):
+			delete(m.learntAt, member.ID)
+		case !timed && !member.Votes() && m.tally.vouchesFor(member, 0) && m.holds(m.raft, member, m.recentCommit()):
+			if m.learntAt == nil {
+				m.learntAt = map[membership.ReplicaID]time.Duration{}
+			}
+			m.learntAt[member.ID] = m.now()
+			m.hurry()
 		}
 	}
+}
+
+// unstated is that of membership.Situation. A node counts as live for a while after its end, so it must also have shown that it ran for that time.
+func (m *move) unstated() (learners []membership.ReplicaID) {
+	for _, member := range m.state.Group.Members {
+		at, timed := m.learntAt[member.ID]
+		if !member.Votes() && len(m.env.Map.Keepers.List) > 0 && !(timed && m.env.Peers.AckedSince(member.ID.Node(), at+statementTime)) {
+			learners = append(learners, member.ID)
+		}
+	}
+	return learners
 }
 
 // recentCommit returns the oldest commit index that is remembered.
@@ -139,6 +159,7 @@ func (m *move) advance(ticksLed int) {
 	if m.proposed {
 		return
 	}
+	m.timeLearners()
 	switch step := m.plan(); {
 	case step.Change != nil && !m.raft.MayChangeMembers():
 		m.hurry()
@@ -154,7 +175,7 @@ func (m *move) advance(ticksLed int) {
 // applied follows up on a change that the leader has just applied.
 func (m *move) applied(before *membership.Group) {
 	m.hurry()
-	m.learntAt = 0
+	clear(m.learntAt)
 	m.proposed, m.unannounced, m.settledAt = false, true, m.raft.Last().Index+1
 	for _, member := range before.Members {
 		m.noteIfDeparted(member.ID)

@@ -42,7 +42,11 @@ type link struct {
 	dropped []cluster.Keeper
 	// stated is the statement, which holds for all the peer's other disks. Covered also has what will be added to it once the log is synced.
 	stated, covered positions
+	// deposited is the last version of it that was sent to a keeper.
+	deposited positions
 }
+
+func (l *link) endStatement() { l.stated, l.covered, l.deposited = nil, nil, nil }
 
 func (t *Table) lookUp(peer cluster.NodeID) *link {
 	if int(peer) < len(t.links) {
@@ -123,10 +127,15 @@ func (t *Table) noteWithdrawn(from cluster.Keeper, m message) {
 	}
 }
 
-// Lost reports whether the node should have a statement about its link to a peer.
-func (t *Table) Lost(peer cluster.NodeID, now time.Duration) bool {
+// Closed reports whether the node may make a statement about its link to a peer.
+func (t *Table) Closed(peer cluster.NodeID) bool {
 	l := t.lookUp(peer)
-	return l != nil && l.state == closed && l.isLost(now) && t.keepers.InForce()
+	return l != nil && l.state == closed && t.keepers.InForce()
+}
+
+// Lost reports whether it should, as the link is not just about to open.
+func (t *Table) Lost(peer cluster.NodeID, now time.Duration) bool {
+	return t.Closed(peer) && t.links[peer].isLost(now)
 }
 
 // Replaced reports whether the node should have a partial statement for the sake of a voter on a peer's disk, as it listens to another.
@@ -139,21 +148,21 @@ func (t *Table) Replaced(peer cluster.NodeID, disk cluster.DiskID) bool {
 func (t *Table) EndPartial(needed []cluster.NodeID) {
 	for peer, l := range t.links {
 		if l != nil && l.state == open && !slices.Contains(needed, cluster.NodeID(peer)) {
-			l.stated, l.covered = nil, nil
+			l.endStatement()
 		}
 	}
 }
 
-// Covers reports whether the statement about a Lost or Replaced peer has a replica. A position that it has needs no renewal,
+// Covers reports whether the statement about a Closed or Replaced peer has a replica. A position that it has needs no renewal,
 // as the link has been closed since.
 func (t *Table) Covers(peer cluster.NodeID, shard uint32, replica membership.ReplicaID) bool {
 	return t.links[peer].covered[shard].Replica == replica
 }
 
-// Has reports whether the keepers have been offered a statement that has a replica, and that holds for another member of its shard.
+// Has reports whether the keepers have been sent a statement that has a replica, and that holds for another member of its shard.
 func (t *Table) Has(other membership.Member, shard uint32, replica membership.ReplicaID) bool {
 	l := t.lookUp(other.ID.Node())
-	return l != nil && l.disk != other.Disk && l.stated[shard].Replica == replica
+	return l != nil && l.disk != other.Disk && l.deposited[shard].Replica == replica
 }
 
 // State adds replicas' positions, by shard, to the statement about such a peer. The caller runs the result once all that the
@@ -175,6 +184,7 @@ func (t *Table) State(peer cluster.NodeID, added map[uint32]Position) (synced fu
 
 func (t *Table) deposit(keeper cluster.NodeID, wanted message) {
 	if l := t.lookUp(wanted.peer); l != nil && len(l.stated) > 0 && wanted.disk == tagOf(l.disk) {
+		l.deposited = maps.Clone(l.stated)
 		t.send(keeper, message{kind: deposit, peer: wanted.peer, disk: wanted.disk, id: l.id, ticket: wanted.ticket, own: l.stated})
 	}
 }

@@ -65,7 +65,7 @@ func (t *Table) TakeKeepers(keepers cluster.Keepers, mayBeOld bool) {
 		if l != nil && l.state != open {
 			*l = link{lostAt: l.lostAt}
 		} else if l != nil {
-			l.stated, l.covered = nil, nil
+			l.endStatement()
 		}
 	}
 }
