@@ -131,6 +131,8 @@ On three nodes, which have no keepers, that was 3 of 5,563. A profile does not s
 - **A machine whose memory is restored,** as from a snapshot of a running virtual machine, can bring back a withdrawn statement. It defeats the machine's mark in the same way.
 - **Nothing was run on more than 36 nodes,** so the limit of 127 keepers has only a unit test.
 
+[The keepers during a repair](keepers-during-a-repair.md) has the rules that were added afterwards.
+
 ## A wait for a late map
 
 A rebooted node heeds no peer that has later keepers than its own map, so a late map delays it. In the simulator a map can be 10 s late.

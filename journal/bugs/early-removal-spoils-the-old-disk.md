@@ -58,4 +58,10 @@ That argument needs the rebuild on G, which this bug's script does not ask for. 
 | The delay, and trust in the first run | Demand 3, if the old disk runs in another machine. Also demand 2 after five minutes, and demand 1 if B reboots too. |
 | The refill's entry lists the gone nodes. A reboot passes over those, and the shard does not move to them until every voter knows that the list is withdrawn. | Only the rebuild on G in demand 2, so this gives up least. It is not built. It needs a new format, the balancer must know of the list, and [two earlier rules](replaced-disk-runs-again.md) for passing over a node each lost a write. |
 
+**Considered: a statement about the replaced disk.** [That](../keepers-during-a-repair.md#a-statement-about-a-replaced-disk) meets all three demands when one machine reboots, and is now used beside a dead node that is not listed as gone.
+It can't replace the early removal. It needs about seven nodes, where this script has four, and the keepers forget it when all power fails.
+
+**Considered: remove a gone node unasked.** Every machine that is off for longer than `--replace-after` would then need an operator and an empty disk to return.
+And one that had joined anew would be unknown to a catalog that is put back, which is [the loss that is left](old-disk-and-reused-former-member.md) of the bug that the wait mends. It was not built.
+
 **Test.** `test/known/early-removal-spoils-the-old-disk` is expected to fail. It passes on 1.3.0, and if n4 is removed first.

@@ -27,7 +27,7 @@ An earlier form of it lost one on five replicas too, and `TestTwoOfFiveGoBackAnd
 **Checked.** We forced the early removal in every refill, and ran 2,100 fresh seeds: 1,200 plain, and 300 each with forks, with disasters and with a minority away. None failed.
 On real nodes, an owner of this version removed voters beside followers of 1.3.0, which then took over and finished the refills.
 
-**Left.** If the machine reboots before the refill has begun, as when one loss of power destroys a disk, the replica still waits for the dead node.
+**Left,** where no [statement stands in for the lost voter](refill-waits-for-an-unrelated-node.md). If the machine reboots before the refill has begun, as when one loss of power destroys a disk, the replica still waits for the dead node.
 All that runs is then the same as in the history of [time-out-excuses-the-holder](time-out-excuses-the-holder.md), where that node holds the only copy of a write.
 So does a replica of a shard that has an even number of voters, or has lost two of five.
 `status` names the node. Removing it ends the wait, so remove a dead node once it has been replaced.

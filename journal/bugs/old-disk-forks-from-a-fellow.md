@@ -53,6 +53,19 @@ Nor do [the ids of terms](old-disk-passes-for-a-fork.md) end it. The two agree o
 It would not be safe simply to let the second fix cover such a voter. That fix rests on the shared replicas having stood still, and these have served. If the accuser is from a copy, both histories then have writes.
 The two would first have to compare their logs while they still ignore each other. That is not built.
 
+**Three seeds of [1.4.0](../runs/seeds-1.4.md)** were played at d1df6ef1 with the warning made a log line.
+
+| Seed | What followed the warning |
+|---|---|
+| 15000000011007147 | The cluster mended by itself. The voter that could second the witness was cut off, so the warning and its advice came too early. |
+| 15000000011008510 | It did not mend. The disk was put back several times, and two voters of the same shards accuse it, so neither can second the other. |
+| 15000000011012482 | It did not mend, although all the disk's runs since the first are idle. Probably two restores of one running snapshot kept different parts of its unsynced end, so that the lost run began before the first had ended. |
+
+Later changes to moves and to the keepers give these seeds other histories, in which some pass. That is no fix.
+
+**Considered: let the keepers second a witness.** The disk would count as behind if over half of the keepers heed both it and its accuser. But a run takes part only once it has heard half of the nodes,
+so some of those keepers met the lost run. They heed the disk only if they have forgotten that, and keepers that have forgotten would heed a copy's disk as well. It was not built.
+
 **Way out.** `status` names the two. [Start the old disk's node on an empty one](../../docs/repair/copies.md#a-disk-has-forked).
 
 **Test.** `TestOldDiskOwnsUpToTheIdleRunsThatItLost` in `internal/verify/sim`, and the planted bug `fork-feared-of-a-lost-idle-run`.

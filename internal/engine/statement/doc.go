@@ -18,7 +18,8 @@
 //     The furthest is used. A keeper counts only if it heeds the voters that did answer, and
 //     shard/statement.go has the other conditions on those.
 //  6. Both sides of each exchange must mean the same keepers. Those change in two edits of the map, between which
-//     no statement is made and a link needs half of both lists (cluster.Map.NextKeepers).
+//     no statement is made and a link needs half of both lists (cluster.Map.NextKeepers). Package survey
+//     holds a change back while a shard may need the statements that it would erase.
 //  7. A link is open to one disk of its peer. If a voter's disk has been replaced, the statement is withdrawn only for the
 //     new one. The partial statement that is left stands in for the lost voter, as a whole one does for a dead voter.
 //

@@ -1,0 +1,73 @@
+# The keepers during a repair
+
+[Statements](statements.md) let a machine reboot beside a dead one. That held in calm, and failed during the repair itself.
+The bugs lay between the balancer and the engine, and each of those had been tested only against a stand-in for the other.
+
+## When the keepers may change
+
+A change erases all statements. A dead node can't repeat its own, and nor can a replica that has rebooted and is still in doubt.
+The balancer made such changes [at the end of a rebuild](bugs/last-rebuild-drops-the-statements.md), [during a reboot](bugs/keepers-change-under-a-rebooting-node.md) and [at the start of a removal](bugs/removal-ends-the-keepers-too-soon.md).
+
+`cluster.Map.NextKeepers` still says which changes are safe. `survey/keepers.go` now holds such a change back while both of these are true:
+
+- Some node is down, and some shard may have a voter that can't answer. That includes a shard that has no owner or is still moving.
+- The present keepers can cover a reboot, not counting those that have been drained.
+
+If only the first is true, the change waits just until every shard has an owner and a majority that is in no doubt.
+
+| Option | Verdict |
+|---|---|
+| Count a node in doubt as silent | Not enough. A reboot can begin just after any check. |
+| Never change the keepers beside an absent voter | An operator could then not shrink a cluster that has a dead node, and lost keepers could not be replaced while a zone is dark. |
+| Carry the statements over | Not built. Half of eight keepers and most of seven need not overlap, so a keeper can't simply keep them. Authors would have to deposit with both lists, after every node knows of the change. That takes a third edit and a new field in the map. |
+| **Change them only while no statement is needed, or when they are too few to be of use** | Chosen. It needs no format, and no write depends on it. |
+
+**One gap is left.** An operator may drain so many running nodes beside a dead voter that the keepers would be too few. They then change, and a reboot that begins in the next second or two waits for the dead node. `status` warns meanwhile.
+
+## A statement about a replaced disk
+
+Beside a voter that has lost its disk, a rebooted replica asked every node, because the two [may have moved the shard](bugs/old-disk-and-reused-former-member.md). So [any dead node stopped it](bugs/refill-waits-for-an-unrelated-node.md).
+Beside a dead voter it asks nobody else, as the statement shows that there was no move. The only difference was that a link belonged to a node, and had to open for the refill.
+
+A link is now open to one disk. If a replica has a voter on another disk of that peer, the withdrawal names the new disk, and the keepers keep the rest as a partial statement.
+The author renews it like any other. If the old disk runs again, the link opens to it only after a withdrawal, and the voter counts as before.
+
+| Option | Verdict |
+|---|---|
+| Remove the lost voter early beside any silent node | It would widen [early-removal-spoils-the-old-disk](bugs/early-removal-spoils-the-old-disk.md). |
+| Trust a voter that has seen the refill begin | That [lost a write](bugs/replaced-disk-runs-again.md) before. |
+| A second link for each replaced disk | A replica in doubt would withdraw its statement about the node when the new disk starts, and could make none about the old. |
+| **One link, and a statement that leaves one disk out** | Chosen. |
+
+It needs no format. The disk travels in the upper bits of the number that names the peer, and 1.4.0 reads only the lower 16.
+A keeper of that version drops everything on such a withdrawal, and is never sent a partial statement. An author of that version withdraws everything.
+
+## The line `keepers`
+
+It used to count keepers. Each node now reports the shards for which it has deposited a statement that the engine would accept, and the statements that it holds.
+The line warns unless most keepers hold each one that a reboot would need. Nodes of 1.4.0 report neither, so during an upgrade it may warn without need.
+
+## The test
+
+`balanced_test.go` in the simulator runs the real balancer on five to nine nodes, with one dead. It reboots a machine at most steps of a rebuild, a removal, a drain and a refill, whenever `status` would give no warning.
+Three reboots in ten come with a disk that is put back. Every shard must serve again unaided.
+
+It found [one more bug](bugs/new-voter-has-no-statement.md), whose fix took four tries.
+
+| We first thought | What showed otherwise |
+|---|---|
+| A promotion can wait two seconds. | A story in which a move must end during a pause of 12 s failed. A learner now states at once. |
+| Then 0.6 s on the owner's clock is enough. | A learner that had lost power still counted as live. It must now acknowledge something that was sent after that time. |
+| The time begins when the learner has its snapshot. | On a node that has just rebooted, the new replica is in doubt for half a second. The time begins when it answers. |
+| A voter is present if its node answers. | Two planted bugs went uncaught, because the keepers changed before the owner had noticed a new disk. |
+
+The test leaves out a disk that is put back to before it got a replica, which [is still set aside whole](statements.md#what-is-left).
+
+## Two faults that still need a person
+
+**All power fails, and one machine stays off.** The two histories of [statements.md](statements.md#what-must-still-wait) stand. A witness outside the cluster's disks, such as a volume's serial, was not tried.
+
+**A machine reboots on six nodes while a zone is dark.** Take a shard on A, B and C, where C and D are dark and A has rebooted. B, E and F hold A's statement about C.
+But A, C and D are half of the nodes, and half may serve. They could have opened the link and confirmed a write, unseen by the other three, before A was put back.
+Nor can the keepers be changed to the four that run, as a disk that is put back brings the old list with it.
+To mend this, a link would have to need over half of the keepers. A node that restarts while exactly half are down could then not rejoin, and all nodes would have to agree on that by a new format. It was not built.
