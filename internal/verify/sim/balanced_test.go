@@ -78,6 +78,15 @@ func (s script) allServe() bool {
 	return seen.All(seen.Serves)
 }
 
+// holdCopies makes those wait that can, or a repair would be over after one reboot. It replaces any earlier hold.
+func (s script) holdCopies() (resume func()) {
+	held := true
+	for _, m := range s.machines {
+		m.holdsStream = func(sent *stream) bool { return held && !sent.urgent }
+	}
+	return func() { held = false }
+}
+
 // rebootIfCovered reboots a machine unless `status` would warn, and demands that every shard serves again.
 // Now and then the disk comes back as it was a moment before, without a write that it has acknowledged.
 func (s script) rebootIfCovered(m *machine) bool {
@@ -95,18 +104,14 @@ func (s script) rebootIfCovered(m *machine) bool {
 		}
 		old = slices.Equal(held, s.replicasOn(m)) // A disk that lacks a whole replica is set aside, and so is a second dead node.
 	}
-	// Copies that can wait do so, or the repair would be over after one reboot.
-	rebooting := true
-	for _, other := range s.machines {
-		other.holdsStream = func(sent *stream) bool { return rebooting && !sent.urgent }
-	}
+	resume := s.holdCopies()
 	if m.stop(powerCut); old {
 		s.putBack(m)
 	}
 	s.runFor(pick(s.dice, 0, time.Second, 5*time.Second))
 	m.start()
 	s.awaitThat(fmt.Sprintf("every shard serves after the reboot of %v", m), s.allServe)
-	rebooting = false
+	resume()
 	s.awaitThat("its doubt ends", func() bool { return m.process != nil && !m.process.directory.Identity.Doubted() })
 	return true
 }
@@ -181,6 +186,7 @@ func TestMachinesRebootThroughoutARefillBesideADeadOne(t *testing.T) {
 			strangers = fellows
 		}
 		refilled := pick(s.dice, strangers...)
+		s.holdCopies()
 		s.giveUp(refilled)
 		s.rebootThroughout(refilled, func() bool { return s.lacksCopies() == nil && s.isEmptied(dead)() })
 	})
