@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/parcelwise/waybill/api"
-	"github.com/parcelwise/waybill/internal/verify/callorder"
+	"github.com/parcelwise/waybill/clients/conformance/callorder"
 	"github.com/parcelwise/waybill/internal/verify/effort"
 )
 

@@ -13,8 +13,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/clients/conformance/callorder"
 	"github.com/parcelwise/waybill/internal/auth/token"
-	"github.com/parcelwise/waybill/internal/verify/callorder"
 )
 
 var stories = flag.Uint64("stories", 96, "how many seeds parts-random-order tries")
