@@ -2,9 +2,12 @@ package node
 
 import (
 	"sync"
+	"time"
 
+	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/base/recycle"
+	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/engine/core"
 	"github.com/parcelwise/waybill/internal/model/call"
 )
@@ -19,6 +22,7 @@ type inbox struct {
 	mu struct {
 		sync.Mutex
 		next        core.Input
+		callsSince  time.Time
 		packetBytes int
 		closed      bool
 	}
@@ -51,7 +55,12 @@ func (b *inbox) addDone(done func()) {
 
 // addCalls needs no bound, as the port has one on the calls that are open.
 func (b *inbox) addCalls(calls []*call.Call) {
-	b.add(func(in *core.Input) { in.Calls = append(in.Calls, calls...) })
+	b.add(func(in *core.Input) {
+		if len(in.Calls) == 0 {
+			b.mu.callsSince = time.Now()
+		}
+		in.Calls = append(in.Calls, calls...)
+	})
 }
 
 // addPacket waits for room.
@@ -82,10 +91,20 @@ func (b *inbox) swap(in *core.Input) {
 	empty := core.Input{Calls: in.Calls[:0], Packets: in.Packets[:0], Done: in.Done[:0]}
 
 	b.mu.Lock()
-	defer b.mu.Unlock()
 	*in, b.mu.next = b.mu.next, empty
 	b.mu.packetBytes = 0
 	b.roomForPackets.Broadcast()
+	since := b.mu.callsSince
+	b.mu.Unlock()
+
+	// The core counts a call's time from its first round, and would take those that lay here through a pause for new ones.
+	if len(in.Calls) > 0 && time.Since(since) >= timeout.Call {
+		for _, c := range in.Calls {
+			c.Refuse(api.Cause_TIMED_OUT, "this node was held up: retry the same id")
+		}
+		clear(in.Calls)
+		in.Calls = in.Calls[:0]
+	}
 }
 
 // depth returns what waits for a round.

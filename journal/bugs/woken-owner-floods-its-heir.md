@@ -12,12 +12,13 @@ The node also forwarded the calls that it had held when it was paused, though th
 The simulator's port has always dropped what a closed connection had unread, so it showed nothing.
 
 **Fix.** For a second after a pause, the port closes a stream unread if its client has hung up. It does so at any time for a stream that an overload has kept waiting (`server/poller_linux.go`).
-In that second a request over HTTP or gRPC waits 250 ms for the hang-up or the cancel that may lie behind it, and is then dropped (`server/pause.go`). No call is forwarded after its deadline (`route/forward.go`).
+In that second a request over HTTP or gRPC waits 250 ms for the hang-up or the cancel that may lie behind it, and is then dropped (`server/pause.go`). No call is forwarded after its deadline (`route/forward.go`), and calls that have waited as long for their first round are refused (`node/inbox.go`).
 
-We first closed every stream unread at its hang-up. But a client that sends a write and closes at once has always had it applied, so that stays.
+The streams that were already waiting for a turn at first still let 5,000 to 11,000 requests through, as one poll brings only 1,024 hang-ups. A woken poller now takes them all before it reads.
+We also tried closing every stream unread at its hang-up. But a client that sends a write and closes at once has always had it applied, so that stays.
 
 **Cost.** After a pause of half a second or more, requests over HTTP and gRPC take 250 ms longer for one second. A client that has closed only its sending side gets `UNKNOWN` then.
 
 **What is left.** A cancel that the woken node takes over 250 ms to read comes too late. After a network cut, the kernels of clients that have gone may deliver their old requests, and the node can't tell those from new ones.
 
-**Tests.** `TestAStreamWhoseClientHasGivenUpIsNotRead` and `TestAWokenNodeDropsTheRequestsOfClientsThatHaveGone` in `server`, and `TestAWokenOwnerForwardsNoCallThatIsPastItsDeadline` in `route`.
+**Tests.** `TestAStreamWhoseClientHasGivenUpIsNotRead` and `TestAWokenNodeDropsTheRequestsOfClientsThatHaveGone` in `server`, `TestAWokenOwnerForwardsNoCallThatIsPastItsDeadline` in `route`, and `TestCallsThatLayThroughAPauseReachNoRound` in `node`.

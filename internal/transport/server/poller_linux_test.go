@@ -3,6 +3,7 @@ package server
 import (
 	"net"
 	"net/http"
+	"slices"
 	"testing"
 	"time"
 
@@ -112,35 +113,44 @@ func TestNoReplyIsMissedByAPollerThatWaits(t *testing.T) {
 }
 
 func TestAStreamWhoseClientHasGivenUpIsNotRead(t *testing.T) {
-	t.Run("after a pause", func(t *testing.T) { giveUpAStream(t, func(r *rig, _ *link) { r.wake() }) })
-	t.Run("in an overload", func(t *testing.T) { giveUpAStream(t, func(_ *rig, l *link) { l.hold(true) }) })
+	t.Run("after a pause", func(t *testing.T) { giveUpStreams(t, 1, func(r *rig, _ *link) { r.wake() }) })
+	t.Run("in an overload", func(t *testing.T) { giveUpStreams(t, 1, func(_ *rig, l *link) { l.hold(true) }) })
+	t.Run("queued before a pause, with more hang-ups than one poll brings", func(t *testing.T) {
+		giveUpStreams(t, maxEvents+1, func(r *rig, l *link) {
+			r.wake()
+			l.socket.readable, l.queued, l.poller.lap.Queue = true, true, slices.Insert(l.poller.lap.Queue, 0, l)
+		})
+	})
 }
 
-func giveUpAStream(t *testing.T, keepWaiting func(*rig, *link)) {
+func giveUpStreams(t *testing.T, count int, keepWaiting func(*rig, *link)) {
 	r := startRig(t, transport{}, func(c *call.Call) { t.Error("it was submitted"); apply(c) })
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	defer listener.Close()
-	client, err := net.Dial("tcp", listener.Addr().String())
-	require.NoError(t, err)
-	conn, err := pollable(listener).Accept()
-	require.NoError(t, err)
-	_, err = client.Write(frames(write(1, "k"), write(2, "k")))
-	require.NoError(t, err)
-	require.NoError(t, client.Close())
-
 	epoll, err := newEpoll()
 	require.NoError(t, err)
 	p := &poller{server: r.Server, quota: r.calls.newQuota(), epoll: epoll, replies: replies{added: epoll.interrupt}}
 	defer p.stop()
-	l := newLink(p, &pass{conn: conn}, socketUnder(conn), nil)
-	r.countConnection(conn, http.StateNew)
-	require.NoError(t, p.add(l))
-	r.await("the hang-up has arrived", func() bool {
-		ready, _ := unix.Poll([]unix.PollFd{{Fd: int32(l.socket.fd), Events: unix.POLLRDHUP}}, 0)
-		return ready > 0
-	})
-	keepWaiting(r, l)
-	p.receive()
-	require.True(t, l.closed)
+	for range count {
+		client, err := net.Dial("tcp", listener.Addr().String())
+		require.NoError(t, err)
+		conn, err := pollable(listener).Accept()
+		require.NoError(t, err)
+		_, err = client.Write(frames(write(1, "k"), write(2, "k")))
+		require.NoError(t, err)
+		require.NoError(t, client.Close())
+
+		l := newLink(p, &pass{conn: conn}, socketUnder(conn), nil)
+		r.countConnection(conn, http.StateNew)
+		require.NoError(t, p.add(l))
+		r.await("the hang-up has arrived", func() bool {
+			ready, _ := unix.Poll([]unix.PollFd{{Fd: int32(l.socket.fd), Events: unix.POLLRDHUP}}, 0)
+			return ready > 0
+		})
+		keepWaiting(r, l)
+	}
+	for p.receive() {
+	}
+	require.Zero(t, r.connections.Load())
 }
