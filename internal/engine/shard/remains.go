@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -148,8 +149,9 @@ func Survivor(all []Remains, generation uint64) (best int, lost bool) {
 }
 
 // AllButEvents is for a shard that has no sound replica. It returns those that lack only events, as if they were sound.
+// Each may lack other events, so they are sorted: of two with equal logs, every look must choose the same.
 func AllButEvents(all []Remains) []Remains {
-	all = slices.Clone(all)
+	all = slices.SortedFunc(slices.Values(all), func(a, b Remains) int { return cmp.Compare(a.Replica, b.Replica) })
 	for i := range all {
 		all[i].Damaged = all[i].Damaged && !all[i].LacksOnlyEvents
 	}

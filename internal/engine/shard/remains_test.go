@@ -62,3 +62,13 @@ func TestAShardIsLostIfNoVoterCanWinByTheMembersThatItKnows(t *testing.T) {
 		require.Equal(t, c.lost, lost, name)
 	}
 }
+
+func TestEveryLookChoosesTheSameCopyWithHoles(t *testing.T) {
+	badBlock := Remains{Replica: 1, Damaged: true}
+	first, second := Remains{Replica: 2, Damaged: true, LacksOnlyEvents: true}, Remains{Replica: 3, Damaged: true, LacksOnlyEvents: true}
+	for _, answers := range [][]Remains{{badBlock, first, second}, {second, badBlock, first}} {
+		all := AllButEvents(answers)
+		best, _ := Survivor(all, 0)
+		require.Equal(t, first.Replica, all[best].Replica)
+	}
+}
