@@ -3167,7 +3167,9 @@ type QueuedFollowUp struct {
 	Seq      uint64                 `protobuf:"varint,2,opt,name=seq,proto3" json:"seq,omitempty"`
 	FollowUp *FollowUp              `protobuf:"bytes,3,opt,name=follow_up,json=followUp,proto3" json:"follow_up,omitempty"`
 	// If set, this is a part of a write, and has this lock. With nothing else set, it releases the lock.
-	Lock          *Lock `protobuf:"bytes,4,opt,name=lock,proto3" json:"lock,omitempty"`
+	Lock *Lock `protobuf:"bytes,4,opt,name=lock,proto3" json:"lock,omitempty"`
+	// With a part: the XXH64 of the key of each of its write's follow-ups. That needs format 10.
+	Then          []uint64 `protobuf:"fixed64,5,rep,packed,name=then,proto3" json:"then,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3226,6 +3228,13 @@ func (x *QueuedFollowUp) GetFollowUp() *FollowUp {
 func (x *QueuedFollowUp) GetLock() *Lock {
 	if x != nil {
 		return x.Lock
+	}
+	return nil
+}
+
+func (x *QueuedFollowUp) GetThen() []uint64 {
+	if x != nil {
+		return x.Then
 	}
 	return nil
 }
@@ -3387,7 +3396,11 @@ type Delivery struct {
 	// If set, nothing is delivered. It asks the target to lock the record of this part, and to vote.
 	Prepare *QueuedFollowUp `protobuf:"bytes,10,opt,name=prepare,proto3" json:"prepare,omitempty"`
 	// If set, nothing is delivered. It asks the target, whose write holds this lock in the source, to end the lock.
-	Ask           *Lock `protobuf:"bytes,11,opt,name=ask,proto3" json:"ask,omitempty"`
+	// With `ends`, no older write needs the lock, and an attempt that is alive may keep it.
+	Ask *Lock `protobuf:"bytes,11,opt,name=ask,proto3" json:"ask,omitempty"`
+	// If set, nothing is delivered. The response comes once the follow-ups that the target has queued for this one's `target`
+	// are done up to `through`. Its mark has a number up to which they all are. That needs format 10.
+	Awaited       *FollowUpGap `protobuf:"bytes,12,opt,name=awaited,proto3" json:"awaited,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3495,6 +3508,13 @@ func (x *Delivery) GetPrepare() *QueuedFollowUp {
 func (x *Delivery) GetAsk() *Lock {
 	if x != nil {
 		return x.Ask
+	}
+	return nil
+}
+
+func (x *Delivery) GetAwaited() *FollowUpGap {
+	if x != nil {
+		return x.Awaited
 	}
 	return nil
 }
@@ -5208,12 +5228,13 @@ const file_waybill_proto_rawDesc = "" +
 	"\x06shards\x18\x03 \x01(\rR\x06shards\x12#\n" +
 	"\rwindow_micros\x18\x04 \x01(\x04R\fwindowMicros\x12\x1a\n" +
 	"\bwritable\x18\x05 \x01(\bR\bwritable\x12\x14\n" +
-	"\x05stuck\x18\x06 \x03(\rR\x05stuck\"\x93\x01\n" +
+	"\x05stuck\x18\x06 \x03(\rR\x05stuck\"\xa7\x01\n" +
 	"\x0eQueuedFollowUp\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\tR\x06client\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x121\n" +
 	"\tfollow_up\x18\x03 \x01(\v2\x14.waybill.v1.FollowUpR\bfollowUp\x12$\n" +
-	"\x04lock\x18\x04 \x01(\v2\x10.waybill.v1.LockR\x04lock\"O\n" +
+	"\x04lock\x18\x04 \x01(\v2\x10.waybill.v1.LockR\x04lock\x12\x12\n" +
+	"\x04then\x18\x05 \x03(\x06R\x04then\"O\n" +
 	"\x04Lock\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\x06R\aattempt\x12\x19\n" +
@@ -5222,7 +5243,7 @@ const file_waybill_proto_rawDesc = "" +
 	"\x06number\x18\x01 \x01(\x06R\x06number\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05count\x18\x03 \x01(\rR\x05count\x12\x16\n" +
-	"\x06digest\x18\x04 \x01(\aR\x06digest\"\xe8\x02\n" +
+	"\x06digest\x18\x04 \x01(\aR\x06digest\"\x9b\x03\n" +
 	"\bDelivery\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\rR\x06source\x12\x16\n" +
 	"\x06target\x18\x02 \x01(\rR\x06target\x12\x18\n" +
@@ -5236,7 +5257,8 @@ const file_waybill_proto_rawDesc = "" +
 	"\x04ends\x18\t \x01(\bR\x04ends\x124\n" +
 	"\aprepare\x18\n" +
 	" \x01(\v2\x1a.waybill.v1.QueuedFollowUpR\aprepare\x12\"\n" +
-	"\x03ask\x18\v \x01(\v2\x10.waybill.v1.LockR\x03ask\"\xf6\x01\n" +
+	"\x03ask\x18\v \x01(\v2\x10.waybill.v1.LockR\x03ask\x121\n" +
+	"\aawaited\x18\f \x01(\v2\x17.waybill.v1.FollowUpGapR\aawaited\"\xf6\x01\n" +
 	"\tDelivered\x12,\n" +
 	"\x04mark\x18\x01 \x01(\v2\x18.waybill.v1.DeliveryMarkR\x04mark\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x06R\x04time\x12\x12\n" +
@@ -5533,66 +5555,67 @@ var file_waybill_proto_depIdxs = []int32{
 	22, // 45: waybill.v1.Delivery.sought:type_name -> waybill.v1.WriteID
 	40, // 46: waybill.v1.Delivery.prepare:type_name -> waybill.v1.QueuedFollowUp
 	41, // 47: waybill.v1.Delivery.ask:type_name -> waybill.v1.Lock
-	42, // 48: waybill.v1.Delivered.mark:type_name -> waybill.v1.DeliveryMark
-	7,  // 49: waybill.v1.Delivered.vote:type_name -> waybill.v1.PartResults
-	20, // 50: waybill.v1.Delivered.current:type_name -> waybill.v1.Result
-	11, // 51: waybill.v1.RefusedFollowUp.follow_up:type_name -> waybill.v1.FollowUp
-	47, // 52: waybill.v1.RefusedFollowUp.gap:type_name -> waybill.v1.FollowUpGap
-	46, // 53: waybill.v1.RefusedPage.refused:type_name -> waybill.v1.RefusedFollowUp
-	52, // 54: waybill.v1.ShardMap.nodes:type_name -> waybill.v1.NodeAddress
-	5,  // 55: waybill.v1.Request.write:type_name -> waybill.v1.WriteRequest
-	22, // 56: waybill.v1.Request.cancel:type_name -> waybill.v1.WriteID
-	22, // 57: waybill.v1.Request.outcome:type_name -> waybill.v1.WriteID
-	24, // 58: waybill.v1.Request.record:type_name -> waybill.v1.KeyRequest
-	31, // 59: waybill.v1.Request.history:type_name -> waybill.v1.HistoryRequest
-	24, // 60: waybill.v1.Request.route:type_name -> waybill.v1.KeyRequest
-	53, // 61: waybill.v1.Request.map:type_name -> waybill.v1.MapRequest
-	38, // 62: waybill.v1.Request.ping:type_name -> waybill.v1.Empty
-	43, // 63: waybill.v1.Request.delivery:type_name -> waybill.v1.Delivery
-	45, // 64: waybill.v1.Request.refused:type_name -> waybill.v1.RefusedRequest
-	49, // 65: waybill.v1.Request.import:type_name -> waybill.v1.Import
-	51, // 66: waybill.v1.Response.hint:type_name -> waybill.v1.Hint
-	21, // 67: waybill.v1.Response.answer:type_name -> waybill.v1.Answer
-	25, // 68: waybill.v1.Response.record:type_name -> waybill.v1.Record
-	33, // 69: waybill.v1.Response.history:type_name -> waybill.v1.HistoryPage
-	37, // 70: waybill.v1.Response.route:type_name -> waybill.v1.Route
-	54, // 71: waybill.v1.Response.map:type_name -> waybill.v1.ShardMap
-	38, // 72: waybill.v1.Response.not_found:type_name -> waybill.v1.Empty
-	56, // 73: waybill.v1.Response.pong:type_name -> waybill.v1.Pong
-	44, // 74: waybill.v1.Response.delivered:type_name -> waybill.v1.Delivered
-	48, // 75: waybill.v1.Response.refused:type_name -> waybill.v1.RefusedPage
-	27, // 76: waybill.v1.Response.with_events:type_name -> waybill.v1.KeyedRecord
-	50, // 77: waybill.v1.Response.imported:type_name -> waybill.v1.ImportMark
-	33, // 78: waybill.v1.KeyedRecord.EventsEntry.value:type_name -> waybill.v1.HistoryPage
-	5,  // 79: waybill.v1.Waybill.Write:input_type -> waybill.v1.WriteRequest
-	22, // 80: waybill.v1.Waybill.Cancel:input_type -> waybill.v1.WriteID
-	22, // 81: waybill.v1.Waybill.GetOutcome:input_type -> waybill.v1.WriteID
-	8,  // 82: waybill.v1.Waybill.Writes:input_type -> waybill.v1.WriteBatch
-	9,  // 83: waybill.v1.Waybill.GetOutcomes:input_type -> waybill.v1.IDBatch
-	24, // 84: waybill.v1.Waybill.GetRecord:input_type -> waybill.v1.KeyRequest
-	26, // 85: waybill.v1.Waybill.GetRecords:input_type -> waybill.v1.RecordsRequest
-	29, // 86: waybill.v1.Waybill.ListRecords:input_type -> waybill.v1.ListRequest
-	31, // 87: waybill.v1.Waybill.GetHistory:input_type -> waybill.v1.HistoryRequest
-	24, // 88: waybill.v1.Waybill.GetRoute:input_type -> waybill.v1.KeyRequest
-	38, // 89: waybill.v1.Waybill.GetTime:input_type -> waybill.v1.Empty
-	34, // 90: waybill.v1.Waybill.GetChanges:input_type -> waybill.v1.ChangesRequest
-	21, // 91: waybill.v1.Waybill.Write:output_type -> waybill.v1.Answer
-	21, // 92: waybill.v1.Waybill.Cancel:output_type -> waybill.v1.Answer
-	21, // 93: waybill.v1.Waybill.GetOutcome:output_type -> waybill.v1.Answer
-	10, // 94: waybill.v1.Waybill.Writes:output_type -> waybill.v1.AnswerBatch
-	10, // 95: waybill.v1.Waybill.GetOutcomes:output_type -> waybill.v1.AnswerBatch
-	25, // 96: waybill.v1.Waybill.GetRecord:output_type -> waybill.v1.Record
-	28, // 97: waybill.v1.Waybill.GetRecords:output_type -> waybill.v1.RecordBatch
-	30, // 98: waybill.v1.Waybill.ListRecords:output_type -> waybill.v1.RecordPage
-	33, // 99: waybill.v1.Waybill.GetHistory:output_type -> waybill.v1.HistoryPage
-	37, // 100: waybill.v1.Waybill.GetRoute:output_type -> waybill.v1.Route
-	39, // 101: waybill.v1.Waybill.GetTime:output_type -> waybill.v1.Time
-	36, // 102: waybill.v1.Waybill.GetChanges:output_type -> waybill.v1.ChangePage
-	91, // [91:103] is the sub-list for method output_type
-	79, // [79:91] is the sub-list for method input_type
-	79, // [79:79] is the sub-list for extension type_name
-	79, // [79:79] is the sub-list for extension extendee
-	0,  // [0:79] is the sub-list for field type_name
+	47, // 48: waybill.v1.Delivery.awaited:type_name -> waybill.v1.FollowUpGap
+	42, // 49: waybill.v1.Delivered.mark:type_name -> waybill.v1.DeliveryMark
+	7,  // 50: waybill.v1.Delivered.vote:type_name -> waybill.v1.PartResults
+	20, // 51: waybill.v1.Delivered.current:type_name -> waybill.v1.Result
+	11, // 52: waybill.v1.RefusedFollowUp.follow_up:type_name -> waybill.v1.FollowUp
+	47, // 53: waybill.v1.RefusedFollowUp.gap:type_name -> waybill.v1.FollowUpGap
+	46, // 54: waybill.v1.RefusedPage.refused:type_name -> waybill.v1.RefusedFollowUp
+	52, // 55: waybill.v1.ShardMap.nodes:type_name -> waybill.v1.NodeAddress
+	5,  // 56: waybill.v1.Request.write:type_name -> waybill.v1.WriteRequest
+	22, // 57: waybill.v1.Request.cancel:type_name -> waybill.v1.WriteID
+	22, // 58: waybill.v1.Request.outcome:type_name -> waybill.v1.WriteID
+	24, // 59: waybill.v1.Request.record:type_name -> waybill.v1.KeyRequest
+	31, // 60: waybill.v1.Request.history:type_name -> waybill.v1.HistoryRequest
+	24, // 61: waybill.v1.Request.route:type_name -> waybill.v1.KeyRequest
+	53, // 62: waybill.v1.Request.map:type_name -> waybill.v1.MapRequest
+	38, // 63: waybill.v1.Request.ping:type_name -> waybill.v1.Empty
+	43, // 64: waybill.v1.Request.delivery:type_name -> waybill.v1.Delivery
+	45, // 65: waybill.v1.Request.refused:type_name -> waybill.v1.RefusedRequest
+	49, // 66: waybill.v1.Request.import:type_name -> waybill.v1.Import
+	51, // 67: waybill.v1.Response.hint:type_name -> waybill.v1.Hint
+	21, // 68: waybill.v1.Response.answer:type_name -> waybill.v1.Answer
+	25, // 69: waybill.v1.Response.record:type_name -> waybill.v1.Record
+	33, // 70: waybill.v1.Response.history:type_name -> waybill.v1.HistoryPage
+	37, // 71: waybill.v1.Response.route:type_name -> waybill.v1.Route
+	54, // 72: waybill.v1.Response.map:type_name -> waybill.v1.ShardMap
+	38, // 73: waybill.v1.Response.not_found:type_name -> waybill.v1.Empty
+	56, // 74: waybill.v1.Response.pong:type_name -> waybill.v1.Pong
+	44, // 75: waybill.v1.Response.delivered:type_name -> waybill.v1.Delivered
+	48, // 76: waybill.v1.Response.refused:type_name -> waybill.v1.RefusedPage
+	27, // 77: waybill.v1.Response.with_events:type_name -> waybill.v1.KeyedRecord
+	50, // 78: waybill.v1.Response.imported:type_name -> waybill.v1.ImportMark
+	33, // 79: waybill.v1.KeyedRecord.EventsEntry.value:type_name -> waybill.v1.HistoryPage
+	5,  // 80: waybill.v1.Waybill.Write:input_type -> waybill.v1.WriteRequest
+	22, // 81: waybill.v1.Waybill.Cancel:input_type -> waybill.v1.WriteID
+	22, // 82: waybill.v1.Waybill.GetOutcome:input_type -> waybill.v1.WriteID
+	8,  // 83: waybill.v1.Waybill.Writes:input_type -> waybill.v1.WriteBatch
+	9,  // 84: waybill.v1.Waybill.GetOutcomes:input_type -> waybill.v1.IDBatch
+	24, // 85: waybill.v1.Waybill.GetRecord:input_type -> waybill.v1.KeyRequest
+	26, // 86: waybill.v1.Waybill.GetRecords:input_type -> waybill.v1.RecordsRequest
+	29, // 87: waybill.v1.Waybill.ListRecords:input_type -> waybill.v1.ListRequest
+	31, // 88: waybill.v1.Waybill.GetHistory:input_type -> waybill.v1.HistoryRequest
+	24, // 89: waybill.v1.Waybill.GetRoute:input_type -> waybill.v1.KeyRequest
+	38, // 90: waybill.v1.Waybill.GetTime:input_type -> waybill.v1.Empty
+	34, // 91: waybill.v1.Waybill.GetChanges:input_type -> waybill.v1.ChangesRequest
+	21, // 92: waybill.v1.Waybill.Write:output_type -> waybill.v1.Answer
+	21, // 93: waybill.v1.Waybill.Cancel:output_type -> waybill.v1.Answer
+	21, // 94: waybill.v1.Waybill.GetOutcome:output_type -> waybill.v1.Answer
+	10, // 95: waybill.v1.Waybill.Writes:output_type -> waybill.v1.AnswerBatch
+	10, // 96: waybill.v1.Waybill.GetOutcomes:output_type -> waybill.v1.AnswerBatch
+	25, // 97: waybill.v1.Waybill.GetRecord:output_type -> waybill.v1.Record
+	28, // 98: waybill.v1.Waybill.GetRecords:output_type -> waybill.v1.RecordBatch
+	30, // 99: waybill.v1.Waybill.ListRecords:output_type -> waybill.v1.RecordPage
+	33, // 100: waybill.v1.Waybill.GetHistory:output_type -> waybill.v1.HistoryPage
+	37, // 101: waybill.v1.Waybill.GetRoute:output_type -> waybill.v1.Route
+	39, // 102: waybill.v1.Waybill.GetTime:output_type -> waybill.v1.Time
+	36, // 103: waybill.v1.Waybill.GetChanges:output_type -> waybill.v1.ChangePage
+	92, // [92:104] is the sub-list for method output_type
+	80, // [80:92] is the sub-list for method input_type
+	80, // [80:80] is the sub-list for extension type_name
+	80, // [80:80] is the sub-list for extension extendee
+	0,  // [0:80] is the sub-list for field type_name
 }
 
 func init() { file_waybill_proto_init() }

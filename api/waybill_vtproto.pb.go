@@ -1032,6 +1032,11 @@ func (m *QueuedFollowUp) CloneVT() *QueuedFollowUp {
 	r.Seq = m.Seq
 	r.FollowUp = m.FollowUp.CloneVT()
 	r.Lock = m.Lock.CloneVT()
+	if rhs := m.Then; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Then = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1095,6 +1100,7 @@ func (m *Delivery) CloneVT() *Delivery {
 	r.Ends = m.Ends
 	r.Prepare = m.Prepare.CloneVT()
 	r.Ask = m.Ask.CloneVT()
+	r.Awaited = m.Awaited.CloneVT()
 	if rhs := m.Numbers; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -3311,6 +3317,15 @@ func (this *QueuedFollowUp) EqualVT(that *QueuedFollowUp) bool {
 	if !this.Lock.EqualVT(that.Lock) {
 		return false
 	}
+	if len(this.Then) != len(that.Then) {
+		return false
+	}
+	for i, vx := range this.Then {
+		vy := that.Then[i]
+		if vx != vy {
+			return false
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -3429,6 +3444,9 @@ func (this *Delivery) EqualVT(that *Delivery) bool {
 		return false
 	}
 	if !this.Ask.EqualVT(that.Ask) {
+		return false
+	}
+	if !this.Awaited.EqualVT(that.Awaited) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -7111,6 +7129,15 @@ func (m *QueuedFollowUp) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Then) > 0 {
+		for iNdEx := len(m.Then) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Then[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Then)*8))
+		i--
+		dAtA[i] = 0x2a
+	}
 	if m.Lock != nil {
 		size, err := m.Lock.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -7280,6 +7307,16 @@ func (m *Delivery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Awaited != nil {
+		size, err := m.Awaited.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x62
 	}
 	if m.Ask != nil {
 		size, err := m.Ask.MarshalToSizedBufferVT(dAtA[:i])
@@ -10026,6 +10063,9 @@ func (m *QueuedFollowUp) SizeVT() (n int) {
 		l = m.Lock.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if len(m.Then) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.Then)*8)) + len(m.Then)*8
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -10119,6 +10159,10 @@ func (m *Delivery) SizeVT() (n int) {
 	}
 	if m.Ask != nil {
 		l = m.Ask.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Awaited != nil {
+		l = m.Awaited.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -17756,6 +17800,58 @@ func (m *QueuedFollowUp) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.Then = append(m.Then, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.Then) == 0 {
+					m.Then = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.Then = append(m.Then, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field Then", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -18384,6 +18480,42 @@ func (m *Delivery) UnmarshalVT(dAtA []byte) error {
 				m.Ask = &Lock{}
 			}
 			if err := m.Ask.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 12:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Awaited", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Awaited == nil {
+				m.Awaited = &FollowUpGap{}
+			}
+			if err := m.Awaited.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

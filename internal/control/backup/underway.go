@@ -9,12 +9,15 @@ import (
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/base/codec"
 	"github.com/parcelwise/waybill/internal/engine/followup"
+	"github.com/parcelwise/waybill/internal/engine/lock"
 )
 
 // privateRecords is what one shard knows of follow-ups.
 type privateRecords struct {
 	state followup.State
 	slots []followup.Slot
+	// deferred has those that the shard has taken, and keeps behind locks.
+	deferred []*lock.Deferred
 	// spent has a number for each target, and done one for each source. Follow-ups up to these have been delivered.
 	spent, done map[uint32]uint64
 }
@@ -34,6 +37,11 @@ func (p *privateRecords) add(key, head []byte) (err error) {
 		var slot followup.Slot
 		slot, err = followup.ReadSlot(slices.Clone(head))
 		p.slots = append(p.slots, slot)
+	case followup.DeferredKey(int(index)):
+		var deferred *lock.Deferred
+		if deferred, err = lock.ReadDeferred(head); deferred != nil {
+			p.deferred = append(p.deferred, deferred)
+		}
 	case followup.ReceiptKey(index):
 		var receipt followup.Receipt
 		receipt, err = followup.ReadReceipt(head)
@@ -47,7 +55,7 @@ func (p *privateRecords) add(key, head []byte) (err error) {
 }
 
 // underWay finds the follow-ups and the commits of parts that a source has queued and their target has not done. Shards come in
-// any order, so both sides wait in a spool, by target: first all targets' marks, then what is queued for them.
+// any order, so both sides wait in a spool, by target: first all targets' marks, then what is queued for them, then what they have deferred.
 type underWay struct {
 	mu     sync.Mutex
 	spool  *spool
@@ -55,7 +63,7 @@ type underWay struct {
 }
 
 func newUnderWay(dir string, shards int) (*underWay, error) {
-	spool, err := newSpool(dir, 2*shards)
+	spool, err := newSpool(dir, 3*shards)
 	return &underWay{spool: spool, shards: uint32(shards)}, err
 }
 
@@ -66,6 +74,12 @@ func (u *underWay) add(shard uint32, p *privateRecords) error {
 	defer u.mu.Unlock()
 	for source, number := range p.done {
 		if err := u.spool.add(shard, codec.AppendUints(nil, uint64(source), number)); err != nil {
+			return err
+		}
+	}
+	slices.SortStableFunc(p.deferred, func(a, b *lock.Deferred) int { return cmp.Compare(a.Place, b.Place) })
+	for _, deferred := range p.deferred {
+		if err := u.spool.add(2*u.shards+shard, deferred.Data); err != nil {
 			return err
 		}
 	}
@@ -97,6 +111,16 @@ func (u *underWay) each(visit func(*api.QueuedFollowUp) error) error {
 		if err != nil {
 			return err
 		}
+		visitEncoded := func(encoded []byte) error {
+			queued := new(api.QueuedFollowUp)
+			if err := queued.UnmarshalVT(encoded); err != nil || queued.FollowUp == nil {
+				return err // One without operations only releases a lock.
+			}
+			return visit(queued)
+		}
+		if err := u.spool.each(2*u.shards+target, visitEncoded); err != nil {
+			return err
+		}
 		bySource := map[uint64][][]byte{}
 		err = u.spool.each(u.shards+target, func(slot []byte) error {
 			r := codec.NewReader(slot)
@@ -110,12 +134,7 @@ func (u *underWay) each(visit func(*api.QueuedFollowUp) error) error {
 		}
 		for _, source := range slices.Sorted(maps.Keys(bySource)) {
 			for _, encoded := range bySource[source] {
-				queued := new(api.QueuedFollowUp)
-				err := queued.UnmarshalVT(encoded)
-				if err == nil && queued.FollowUp != nil { // One without operations only releases a lock.
-					err = visit(queued)
-				}
-				if err != nil {
+				if err := visitEncoded(encoded); err != nil {
 					return err
 				}
 			}

@@ -1,6 +1,10 @@
 package followup
 
-import "github.com/parcelwise/waybill/api"
+import (
+	"math/bits"
+
+	"github.com/parcelwise/waybill/api"
+)
 
 // Each pair of shards has a second line, for the commits and releases that end locks (see package lock). To the
 // queue, the slots, the marks and the receipts, it is a line to another shard: one whose number has Ends added.
@@ -52,3 +56,24 @@ func LockKey(slot int) Key { return keyOf(kindLock, uint32(slot)) }
 
 // LockSlotsKey is where the number of a shard's slots for locks is. A shard has this record once it has had a lock or queued an end.
 func LockSlotsKey() Key { return keyOf(kindLockSlots, 0) }
+
+// DeferredKey is where a follow-up is that waits behind a lock.
+func DeferredKey(slot int) Key { return keyOf(kindDeferred, uint32(slot)) }
+
+// TrailKey is where a lock.Trail is.
+func TrailKey(slot int) Key { return keyOf(kindTrail, uint32(slot)) }
+
+// PairOf stands for the way from one record to another, given the hashes of their keys. It is never 0, and is part of the format.
+func PairOf(from, to uint64) uint64 { return (bits.RotateLeft64(from, 29)*0x9e3779b97f4a7c15 ^ to) | 1 }
+
+// LastOf returns the number of the last item in a line that has a pair, or 0.
+func (q *Queue) LastOf(line uint32, pair uint64) uint64 {
+	if l := q.lines[line]; l != nil {
+		for i := len(l.items) - 1; i >= 0; i-- {
+			if l.items[i].Pair == pair {
+				return l.items[i].Number
+			}
+		}
+	}
+	return 0
+}

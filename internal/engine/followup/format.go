@@ -19,8 +19,9 @@ const (
 	kindReceipt = 'a'
 	kindRefused = 'r'
 	kindEnd     = 'e'
-	// These two are for package lock.
+	// These are for package lock.
 	kindLock, kindLockSlots = 'l', 'L'
+	kindDeferred, kindTrail = 'd', 'w'
 
 	// refusedPlaces is the size of the ring that holds the refused, and so at least
 	// limit.RefusedFollowUps. It is part of the format.
@@ -135,12 +136,18 @@ type Slot struct {
 	Target       uint32
 	// Data is an encoded api.QueuedFollowUp.
 	Data []byte
+	// Pair is as in Item.
+	Pair uint64
 }
 
 // Append appends the slot's head to buf.
 func (s Slot) Append(buf []byte) []byte {
 	buf = codec.AppendFixed(append(buf, record.OpaqueMark), s.Number)
-	return codec.AppendBytes(codec.AppendUint(codec.AppendUint(buf, s.Term), s.Target), s.Data)
+	buf = codec.AppendBytes(codec.AppendUint(codec.AppendUint(buf, s.Term), s.Target), s.Data)
+	if s.Pair != 0 {
+		buf = codec.AppendFixed(buf, s.Pair)
+	}
+	return buf
 }
 
 // ReadSlot reads what Append wrote, or Blank. The result shares head's bytes.
@@ -150,6 +157,9 @@ func ReadSlot(head []byte) (Slot, error) {
 	}
 	r := codec.NewReader(head[1:])
 	s := Slot{Number: r.Fixed(), Term: r.Uint(), Target: uint32(r.Uint()), Data: r.Bytes()}
+	if r.More() {
+		s.Pair = r.Fixed()
+	}
 	return s, r.Err()
 }
 

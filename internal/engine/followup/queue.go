@@ -21,6 +21,8 @@ type Item struct {
 	Number, Term uint64
 	Slot         uint32
 	Size         uint32
+	// Pair is what PairOf gives for its write's own key and its own. It is 0 for an end, and before format 10.
+	Pair uint64
 	// Sender is the name that its write was made under.
 	Sender call.Sender
 	// reserved is set if it counts against the reserve, and apart if it is in its sender's own place, and counts against nothing else.
@@ -177,8 +179,8 @@ func (q *Queue) taken(target uint32) int {
 
 // Add queues a follow-up whose write is logged at a shard time, in a term. The caller must log it in the
 // item's slot, in the same entry, and the state too if Slots has changed. The queue may keep data. Apart puts it in its sender's own place.
-func (q *Queue) Add(target uint32, data []byte, time, term uint64, apart bool) Item {
-	item := Item{Number: max(q.last+1, time), Term: term, Slot: q.takeSlot(), Size: uint32(len(data)), Sender: SenderOf(data), apart: apart}
+func (q *Queue) Add(target uint32, data []byte, time, term, pair uint64, apart bool) Item {
+	item := Item{Number: max(q.last+1, time), Term: term, Slot: q.takeSlot(), Size: uint32(len(data)), Pair: pair, Sender: SenderOf(data), apart: apart}
 	if l := q.lines[target]; (l == nil || !l.failing) && !q.limits.Reached(limit.QueueMemory, int(*q.memory)) {
 		item.Data = data
 		*q.memory += Memory(len(data))

@@ -74,14 +74,23 @@ func Read(head []byte) (*Lock, error) {
 	return l, r.Err()
 }
 
-// AppendSlots appends the head of the private record that says how many slots for locks a shard has.
-func AppendSlots(buf []byte, slots int) []byte {
-	return codec.AppendUint(append(buf, record.OpaqueMark), slots)
+// Slots says how many slots of each kind a shard has. The last two need format 10.
+type Slots struct{ Locks, Deferred, Trails int }
+
+// Append appends the head of the private record that has these numbers.
+func (s Slots) Append(buf []byte) []byte {
+	buf = codec.AppendUint(append(buf, record.OpaqueMark), s.Locks)
+	if s.Deferred+s.Trails > 0 {
+		buf = codec.AppendUint(codec.AppendUint(buf, s.Deferred), s.Trails)
+	}
+	return buf
 }
 
-// ReadSlots reads what AppendSlots wrote.
-func ReadSlots(head []byte) (slots int, _ error) {
+// ReadSlots reads what Slots.Append wrote.
+func ReadSlots(head []byte) (s Slots, _ error) {
 	r := codec.NewReader(head[min(1, len(head)):])
-	slots = int(r.Uint())
-	return slots, r.Err()
+	if s.Locks = int(r.Uint()); r.More() {
+		s.Deferred, s.Trails = int(r.Uint()), int(r.Uint())
+	}
+	return s, r.Err()
 }

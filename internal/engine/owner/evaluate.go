@@ -35,6 +35,8 @@ func (o *Owner) evaluate(t *task) {
 		decided.Fingerprint, decided.Answer = call.AnyFingerprint, api.AppendMessage(nil, once.AfterFailed())
 	} else if o.parts != nil && o.meetsLock(t, brief.KeyID) {
 		return
+	} else if then != nil && o.parts != nil && o.holdsBackOwn(t, then) {
+		return
 	} else if head, ok := o.headOf(brief.Key(), brief.KeyID); ok {
 		o.eraseIfExpired(head)
 		written = head

@@ -48,6 +48,9 @@ func (o *Owner) FollowUps() (counts cluster.FollowUps) {
 		counts.Lag = (time.Duration(now-oldest) * time.Microsecond).Seconds()
 	}
 	counts.Queued, counts.Refused = f.source.queue.Len(), f.refused.len()
+	if o.parts != nil {
+		counts.Queued += o.parts.deferred.count
+	}
 	return counts
 }
 
@@ -111,7 +114,7 @@ func (o *Owner) loadSlots(kept followup.State, found []followup.Found) {
 			if err != nil {
 				return err
 			}
-			item := followup.Item{Number: slot.Number, Term: slot.Term, Slot: index, Size: uint32(len(slot.Data)), Sender: followup.SenderOf(slot.Data)}
+			item := followup.Item{Number: slot.Number, Term: slot.Term, Slot: index, Size: uint32(len(slot.Data)), Pair: slot.Pair, Sender: followup.SenderOf(slot.Data)}
 			found = append(found, followup.Found{Item: item, Target: slot.Target, End: end})
 		}
 		return nil
@@ -154,6 +157,8 @@ func (o *Owner) decidePrivate(t *task) {
 		o.needParts().locks.takePrepare(t, delivery)
 	case delivery.GetAsk() != nil:
 		o.needParts().home.takeAsk(t, delivery)
+	case delivery.GetAwaited() != nil:
+		o.followUps.source.takeAwaited(t, delivery.Awaited)
 	case delivery != nil:
 		if o.followUps.target.take(t, delivery); o.parts != nil {
 			o.parts.locks.wake()

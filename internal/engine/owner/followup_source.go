@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/base/codec"
 	"github.com/parcelwise/waybill/internal/engine/followup"
 	"github.com/parcelwise/waybill/internal/model/call"
@@ -24,6 +25,8 @@ type source struct {
 	sweepAt time.Duration
 	// reconciling has the tasks that wait for targets to agree.
 	reconciling []*task
+	// awaiting has the questions of parts_trails.go.
+	awaiting []*task
 	// Nothing is sent again until the entry with this number is applied.
 	listedBy uint64
 	// orphaned is as in followup.State. The targets below agreed have been reconciled since tracing was set: see trace.go.
@@ -61,7 +64,12 @@ func (s *source) fullFor(write *call.Brief, then [][]byte) (target uint32, full 
 }
 
 func (s *source) targetOf(followUp []byte) uint32 {
-	return api.ShardOf(codec.ViewString(api.FollowUpKey(followUp)), s.owner.env.Shards)
+	return api.ShardOfHash(keyHashOf(followUp), s.owner.env.Shards)
+}
+
+// keyHashOf takes an encoded api.FollowUp.
+func keyHashOf(followUp []byte) uint64 {
+	return api.HashOf(codec.ViewString(api.FollowUpKey(followUp)))
 }
 
 // add puts the follow-ups of a write that applies into the open entry.
@@ -69,17 +77,21 @@ func (s *source) add(write *call.Brief, then [][]byte) {
 	slots := s.queue.Slots()
 	_, full := s.fullFor(write, then)
 	for _, f := range then {
-		s.enqueue(s.targetOf(f), api.EncodeQueued(write.Client(), write.Seq, f), full)
+		var pair uint64
+		if s.owner.env.Formats.Uses(cluster.Format10) {
+			pair = followup.PairOf(write.KeyID.Hash, keyHashOf(f))
+		}
+		s.enqueue(s.targetOf(f), api.EncodeQueued(write.Client(), write.Seq, f), pair, full)
 		s.owner.env.Stats.FollowUpsQueued++
 	}
 	s.logSlotsAbove(slots)
 }
 
 // enqueue puts an encoded api.QueuedFollowUp into a line and into the open entry, and returns its number. LogSlotsAbove must follow.
-func (s *source) enqueue(line uint32, data []byte, apart bool) (number uint64) {
+func (s *source) enqueue(line uint32, data []byte, pair uint64, apart bool) (number uint64) {
 	o, open := s.owner, s.owner.open()
-	item := s.queue.Add(line, data, open.times.Time, o.applied.Term, apart)
-	slot := followup.Slot{Number: item.Number, Term: item.Term, Target: line, Data: data}
+	item := s.queue.Add(line, data, open.times.Time, o.applied.Term, pair, apart)
+	slot := followup.Slot{Number: item.Number, Term: item.Term, Target: line, Data: data, Pair: pair}
 	o.logPrivate(followup.SlotKey(item.Slot), slot.Append(o.env.privateHead))
 	open.queued = item.Number
 	return item.Number
@@ -165,6 +177,8 @@ func (o *Owner) Delivered(d *api.Delivery, response *api.Response) (acted bool) 
 		o.parts.home.takeVote(d, response)
 	case d.Ask != nil:
 		o.parts.locks.asked(d, response)
+	case d.Awaited != nil:
+		o.parts.trails.asked(d, response.GetDelivered())
 	default:
 		return o.followUps.source.delivered(d, response)
 	}
@@ -178,7 +192,7 @@ func (s *source) delivered(d *api.Delivery, response *api.Response) (acted bool)
 		s.takeSign(d.Sought, done)
 		return true
 	}
-	mark, line, reconciling := followup.MarkOf(done.GetMark()), followup.LineTo(d), len(s.reconciling) > 0
+	mark, line, reconciling := followup.MarkOf(done.GetMark()), followup.LineTo(d), len(s.reconciling)+len(s.awaiting) > 0
 	if d.Ends {
 		o.endedAt = max(o.endedAt, done.GetTime())
 	}
@@ -201,9 +215,12 @@ func (s *source) delivered(d *api.Delivery, response *api.Response) (acted bool)
 	return reconciling || d.Ends
 }
 
+// advanceEnds follows any word that some of a line are done.
 func (s *source) advanceEnds(line uint32) {
 	if parts := s.owner.parts; parts != nil && line&followup.Ends != 0 {
 		parts.ends.advance(line)
+	} else {
+		s.answerAwaited()
 	}
 }
 
@@ -214,6 +231,7 @@ func (s *source) tick() {
 		s.queue.Retry()
 	}
 	s.reconciling = slices.DeleteFunc(s.reconciling, (*task).answered)
+	s.answerAwaited()
 	s.send()
 	if s.queue.Spent() == 0 || o.env.Now.Mono < s.sweepAt || o.env.Congested || !o.HasRoom() {
 		return

@@ -73,7 +73,7 @@ func (tg *target) advanceMark(t *task, d *api.Delivery, mark followup.Mark) (_ f
 		if theirs = theirs.Next(number, d.Terms[i]); !isNext {
 			continue
 		}
-		if !tg.takeFollowUp(t, followup.LineFrom(d), d.FollowUps[i:]) {
+		if !tg.takeFollowUp(t, followup.LineFrom(d), number, d.FollowUps[i:]) {
 			return mark, false
 		}
 		mark = theirs
@@ -102,9 +102,9 @@ func (tg *target) awaitMark(t *task, source uint32) (known bool) {
 }
 
 // takeFollowUp logs the effect of the first of these, or its refusal. If it cannot, the task waits or is answered.
-func (tg *target) takeFollowUp(t *task, source uint32, encoded [][]byte) (done bool) {
+func (tg *target) takeFollowUp(t *task, source uint32, number uint64, encoded [][]byte) (done bool) {
 	if source&followup.Ends != 0 {
-		return tg.takeEnd(t, source, encoded[0])
+		return tg.takeEnd(t, source, number, encoded[0])
 	}
 	o := tg.owner
 	var queued api.Plain
@@ -117,6 +117,9 @@ func (tg *target) takeFollowUp(t *task, source uint32, encoded [][]byte) (done b
 		return false
 	}
 	head, ok := o.head(codec.ViewString(queued.Key))
+	if o.parts != nil && tg.defers(source, encoded[0], &queued, head.id.Hash) {
+		return true
+	}
 	if o.meetsLock(t, head.id) {
 		o.parts.locks.reserve(t, encoded)
 		return false
@@ -125,21 +128,30 @@ func (tg *target) takeFollowUp(t *task, source uint32, encoded [][]byte) (done b
 		tg.loadHeads(head, t, encoded[1:])
 		return false
 	}
-	o.eraseIfExpired(head)
-	effect, err := o.env.evaluator.Evaluate(head.latest, o.env.packedOps, o.times(), o.applied.Lineage)
-	if err != nil {
+	if err := tg.apply(&queued, head); err != nil {
 		return tg.refuseNoted(t, source, encoded[0], queued.Client, queued.Seq, err)
 	}
-	w := tg.applyEffect(source, queued.Client, queued.Seq, head, effect)
-	o.add(&w)
-	o.env.Stats.FollowUpsApplied++
+	o.noteFollowUp(source, queued.Client, queued.Seq)
 	return true
 }
 
-// applyEffect gives a head the effect of the operations in Env.packedOps, under the id of a write in another record. It returns what to log.
-func (tg *target) applyEffect(source uint32, client []byte, seq uint64, head *head, effect *record.Effect) entry.Write {
+// apply logs the effect of the follow-up that was last decoded, or returns why it has none.
+func (tg *target) apply(queued *api.Plain, head *head) error {
 	o := tg.owner
-	o.noteFollowUp(source, client, seq)
+	o.eraseIfExpired(head)
+	effect, err := o.env.evaluator.Evaluate(head.latest, o.env.packedOps, o.times(), o.applied.Lineage)
+	if err != nil {
+		return err
+	}
+	w := tg.applyEffect(queued.Client, queued.Seq, head, effect)
+	o.add(&w)
+	o.env.Stats.FollowUpsApplied++
+	return nil
+}
+
+// applyEffect gives a head the effect of the operations in Env.packedOps, under the id of a write in another record. It returns what to log.
+func (tg *target) applyEffect(client []byte, seq uint64, head *head, effect *record.Effect) entry.Write {
+	o := tg.owner
 	w := entry.Write{Client: client, Seq: seq}
 	if len(effect.Patch) > 0 {
 		o.change(head, effect, &w)

@@ -51,7 +51,14 @@ func (o *Owner) noteFollowUp(source uint32, client []byte, seq uint64) {
 		noted.Fingerprint = uint64(once.FollowUpsFrom(string(client)))
 	}
 	o.noteWith(once.FollowUpsOf(client, source), seq, noted)
-	o.note(once.FollowUpOf(client, seq), seq)
+	o.noteID(source, client, seq)
+}
+
+// noteID is also for a follow-up that applies long after it came.
+func (o *Owner) noteID(source uint32, client []byte, seq uint64) {
+	if followup.ShardOf(source) != o.shard {
+		o.note(once.FollowUpOf(client, seq), seq)
+	}
 }
 
 // unlessFollowedUp goes on with a look-up or a cancel that has found no record, if no follow-up has borne its id.

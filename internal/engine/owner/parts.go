@@ -15,6 +15,7 @@ import (
 // Package lock has the rules for a write with parts. An owner has three roles in them. As a home, it gets the votes (parts_attempt.go),
 // decides (parts_home.go), and then queues the ends of the locks (parts_ends.go). As a part's shard, it votes and takes ends (parts_vote.go).
 // Meanwhile it keeps the locks (parts_locks.go), has other calls wait for them (parts_waiters.go), and asks their homes about them (parts_asks.go).
+// Where follow-ups meet such writes, see parts_reserved.go, parts_deferred.go and parts_trails.go.
 
 // patience is how long another shard may say nothing before that counts against it, and clients are told LOCKED.
 // It ends no attempt and no lock. It is a second, or longer while this node is slow itself.
@@ -29,15 +30,19 @@ func (o *Owner) isEnding(t *task) bool {
 
 // parts is what an owner knows of writes with parts, pending entries included. It is complete once the follow-ups are known.
 type parts struct {
-	home  home
-	ends  ends
-	locks locks
+	home     home
+	ends     ends
+	locks    locks
+	deferred deferrals
+	trails   trails
+	// announced is set while the log has the numbers of slots.
+	announced bool
 }
 
 // needParts is for an owner whose follow-ups are known, or that is about to read them.
 func (o *Owner) needParts() *parts {
 	if o.parts == nil {
-		o.parts = &parts{home: newHome(o), ends: newEnds(o), locks: newLocks(o)}
+		o.parts = &parts{home: newHome(o), ends: newEnds(o), locks: newLocks(o), trails: newTrails(o)}
 		o.env.withParts = append(o.env.withParts, o)
 	}
 	return o.parts
@@ -46,17 +51,27 @@ func (o *Owner) needParts() *parts {
 // loadParts reads the locks, and then the follow-ups, among whose slots the ends are.
 func (o *Owner) loadParts() {
 	o.followUps = newFollowUps(o)
-	locks := &o.needParts().locks
-	var found []*lock.Lock
+	p := o.needParts()
+	var locks []*lock.Lock
+	var deferred []*lock.Deferred
+	var trails []*lock.Trail
 	o.load(func(store state.Reader) error {
-		slots, err := readPrivate(store, o.shard, followup.LockSlotsKey(), lock.ReadSlots)
-		found = make([]*lock.Lock, slots)
-		for slot := 0; slot < slots && err == nil; slot++ {
-			found[slot], err = readPrivate(store, o.shard, followup.LockKey(slot), lock.Read)
+		counts, err := readPrivate(store, o.shard, followup.LockSlotsKey(), lock.ReadSlots)
+		if err == nil {
+			locks, err = readSlots(store, o.shard, counts.Locks, followup.LockKey, lock.Read)
+		}
+		if err == nil {
+			deferred, err = readSlots(store, o.shard, counts.Deferred, followup.DeferredKey, lock.ReadDeferred)
+		}
+		if err == nil {
+			trails, err = readSlots(store, o.shard, counts.Trails, followup.TrailKey, lock.ReadTrail)
 		}
 		return err
 	}, func() {
-		locks.start(found)
+		p.announced = true
+		p.locks.start(locks)
+		p.startDeferred(deferred)
+		p.trails.start(trails)
 		o.loadFollowUps()
 	})
 }
@@ -67,6 +82,7 @@ func (p *parts) tick() {
 		p.home.tick()
 		p.ends.tick()
 		p.locks.tick()
+		p.trails.tick()
 	}
 }
 

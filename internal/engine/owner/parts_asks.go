@@ -47,7 +47,7 @@ func (ls *locks) applied() {
 // ReviewLocks is for when the node has heard that shards have new owners. It only makes deliveries.
 func (env *Env) ReviewLocks() {
 	for _, o := range env.withParts {
-		for _, held := range o.parts.locks.slots {
+		for _, held := range o.parts.locks.bySlot {
 			if held != nil && o.parts.locks.isOrphan(held) {
 				held.ending = false // The release that was promised may be lost.
 				o.parts.locks.review(held)
@@ -90,7 +90,7 @@ func (ls *locks) isStuck(held *heldLock) bool {
 // tick asks about the locks that have lasted, and sends away the calls that may wait for long.
 func (ls *locks) tick() {
 	o := ls.owner
-	for _, held := range slices.Clone(ls.slots) {
+	for _, held := range slices.Clone(ls.bySlot) {
 		if held == nil {
 			continue
 		}

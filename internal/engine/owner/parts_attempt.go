@@ -81,12 +81,13 @@ func (h *home) begin(t *task) {
 		client: brief.ClientID, seq: brief.Seq, fingerprint: brief.Fingerprint,
 		parts: make([]part, len(write.With)), tasks: []*task{t}, request: t.call.AppendRequest(nil), sender: t.call.Sender,
 	}
+	then := o.hashesOf(t.call.FollowUps(o.env.then[:0]))
 	for i, p := range write.With {
 		// The request goes back to its maker with the answer, and the prepares may outlast that.
 		p, hash := p.CloneVT(), api.HashOf(p.Key)
 		a.parts[i] = part{
 			attempt: a, shard: api.ShardOfHash(hash, o.env.Shards), keyHash: hash,
-			prepare: &api.QueuedFollowUp{Client: strings.Clone(write.Client), Seq: write.Seq, FollowUp: &api.FollowUp{Key: p.Key, Ops: p.Ops}},
+			prepare: &api.QueuedFollowUp{Client: strings.Clone(write.Client), Seq: write.Seq, FollowUp: &api.FollowUp{Key: p.Key, Ops: p.Ops}, Then: then},
 		}
 	}
 	// Attempts that wait for silent shards leave half of the places to the others.
@@ -143,7 +144,7 @@ func (h *home) prepare(a *attempt) {
 			number = o.env.nextAttempt()
 		}
 		if old := p.prepare; old.Lock != nil {
-			p.prepare = &api.QueuedFollowUp{Client: old.Client, Seq: old.Seq, FollowUp: old.FollowUp}
+			p.prepare = &api.QueuedFollowUp{Client: old.Client, Seq: old.Seq, FollowUp: old.FollowUp, Then: old.Then}
 		}
 		p.prepare.Lock = lock.Name{Term: o.applied.Term, Attempt: number, KeyHash: p.keyHash}.Message()
 		p.sent, p.yielded, p.heard, h.byLock[p.name()] = true, false, o.env.Now.Mono, p

@@ -78,9 +78,9 @@ func (e *ends) note(line uint32, number uint64, end *api.QueuedFollowUp) (write 
 // add puts an end into the open entry. It is never refused for room, since the number of locks bounds the number of ends.
 func (e *ends) add(shard uint32, end *api.QueuedFollowUp) *unfinished {
 	s, line := &e.owner.followUps.source, shard|followup.Ends
-	e.owner.parts.locks.announce()
+	e.owner.parts.announce()
 	slots := s.queue.Slots()
-	number := s.enqueue(line, api.AppendMessage(nil, end), false)
+	number := s.enqueue(line, api.AppendMessage(nil, end), 0, false)
 	s.logSlotsAbove(slots)
 	return e.note(line, number, end)
 }

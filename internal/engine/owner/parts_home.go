@@ -72,6 +72,9 @@ func (h *home) evaluateOwn(t *task, a *attempt) {
 		h.meetOwnLock(t, a, held)
 		return
 	}
+	if o.holdsBackOwn(t, then) {
+		return
+	}
 	own, ok := o.headOf(brief.Key(), brief.KeyID)
 	if !ok {
 		o.loadHead(own, t)

@@ -19,7 +19,8 @@ func namesLock(d *api.Delivery) bool { return d.GetPrepare() != nil || d.GetAsk(
 // isOwnPart reports whether a home could have sent this part here. Nothing that a node sends may stop another.
 func (o *Owner) isOwnPart(part *api.QueuedFollowUp) bool {
 	hash := api.HashOf(part.GetFollowUp().GetKey())
-	return part.Lock != nil && part.Check() == nil && part.Lock.KeyHash == hash && api.ShardOfHash(hash, o.env.Shards) == o.shard
+	return part.Lock != nil && part.Check() == nil && len(part.Then) <= api.MaxFollowUps &&
+		part.Lock.KeyHash == hash && api.ShardOfHash(hash, o.env.Shards) == o.shard
 }
 
 // takePrepare locks a part's record if the part would apply, and votes.
@@ -36,6 +37,7 @@ func (ls *locks) takePrepare(t *task, d *api.Delivery) {
 	case held != nil && held.Lock != wanted:
 		ls.awaitTurn(t, held, wanted)
 	case held == nil && ls.isKeptOut(t, wanted):
+	case held == nil && o.parts.trails.holdsBack(t, wanted.KeyHash, d.Prepare.Then, d.Source):
 	case held == nil && ls.isFullFor(d.Source):
 		o.answer(t, api.Refusal(api.Cause_OVERLOADED, "the shard has too many locks"))
 	case held == nil && !o.HasRoom():
@@ -96,7 +98,7 @@ func (o *Owner) evaluatePart(h *head, part *api.FollowUp) (*record.Effect, error
 }
 
 // takeEnd is takeFollowUp for the second line. It logs a commit or a release. If it cannot, the task waits or is answered.
-func (tg *target) takeEnd(t *task, line uint32, encoded []byte) (done bool) {
+func (tg *target) takeEnd(t *task, line uint32, number uint64, encoded []byte) (done bool) {
 	o, end := tg.owner, new(api.QueuedFollowUp)
 	if end.UnmarshalVT(encoded) != nil || end.FollowUp != nil && !o.isOwnPart(end) {
 		o.answer(t, api.Refusal(api.Cause_MALFORMED, "the delivery has an end that is not valid for this shard"))
@@ -109,6 +111,12 @@ func (tg *target) takeEnd(t *task, line uint32, encoded []byte) (done bool) {
 	locks := &o.needParts().locks
 	held := locks.on(end.Lock.GetKeyHash())
 	isOwn := held != nil && held.Name == lock.NameOf(end.Lock) && held.Home == followup.ShardOf(line)
+	var before head
+	if isOwn {
+		if before, done = tg.awaitDeferred(t, held); !done {
+			return false
+		}
+	}
 	switch {
 	case end.FollowUp == nil:
 	case !isOwn:
@@ -117,7 +125,9 @@ func (tg *target) takeEnd(t *task, line uint32, encoded []byte) (done bool) {
 		return false
 	}
 	if isOwn {
+		o.parts.trails.leave(end, held.Home, number)
 		locks.end(held)
+		tg.applyDeferred(held, before)
 	}
 	return true
 }
@@ -134,7 +144,8 @@ func (tg *target) commit(t *task, line uint32, part *api.QueuedFollowUp, encoded
 	if err != nil {
 		return tg.refuseNoted(t, line, encoded, []byte(part.Client), part.Seq, err)
 	}
-	w := tg.applyEffect(line, []byte(part.Client), part.Seq, head, effect)
+	o.noteFollowUp(line, []byte(part.Client), part.Seq)
+	w := tg.applyEffect([]byte(part.Client), part.Seq, head, effect)
 	record.MarkAsPart(&w)
 	o.add(&w)
 	o.env.Stats.PartsApplied++

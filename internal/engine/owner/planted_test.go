@@ -17,7 +17,7 @@ var plant = flag.Bool("planted", false, "build the owner with each planted bug, 
 // Without -planted this only checks that each edit still applies.
 func TestPlantedBugs(t *testing.T) {
 	for _, bug := range []struct{ name, file, old, new string }{
-		{"only-shown-follow-ups-noted", "followup_target.go", "o.noteFollowUp(source, client, seq)\n\tw :=", "if len(effect.Events) > 0 {\n\t\to.noteFollowUp(source, client, seq)\n\t}\n\tw :="},
+		{"only-refused-follow-ups-noted", "followup_target.go", "o.noteFollowUp(source, queued.Client, queued.Seq)", ""},
 		{"note-without-its-client", "../once/note.go", "uint64(source)), client...)", "uint64(source)), client[:0]...)"},
 		{"target-not-listed", "followup_reconcile.go", "append(s.orphanedIn, line)", "nil"},
 		{"targets-forgotten-by-the-next-owner", "followup.go", "kept.OrphanedIn,", "nil,"},

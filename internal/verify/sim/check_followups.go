@@ -28,6 +28,8 @@ type followUp struct {
 	number, committedAs, doneAs uint64
 	// wasDone means that a recovery of its target has undone it, or kept it. Doubted means that its source lists it so.
 	wasDone, doubted bool
+	// earlier has those from other homes that it must not pass: see check_deferred.go.
+	earlier []*followUp
 	// part is set if this is the commit of a part: see check_parts.go.
 	part *part
 }
@@ -59,12 +61,15 @@ type books struct {
 	// locks is by the key of the slot. lastDecided has, by key, the latest part for this shard whose write has applied.
 	locks       map[string]*heldLock
 	lastDecided map[string]*followUp
+	// deferred has the follow-ups behind locks, in order. lastSent has the latest of a write to a record here, by that key and its own.
+	deferred []*followUp
+	lastSent map[[2]string]*followUp
 }
 
 func newBooks() books {
 	return books{
 		owed: map[uint32][]*followUp{}, slots: map[string]*followUp{},
-		locks: map[string]*heldLock{}, lastDecided: map[string]*followUp{},
+		locks: map[string]*heldLock{}, lastDecided: map[string]*followUp{}, lastSent: map[[2]string]*followUp{},
 	}
 }
 
@@ -75,6 +80,9 @@ func (w *world) named(then *api.FollowUp) *followUp {
 func (w *world) oweFollowUps(l *ledger, wr *write) {
 	for _, then := range wr.request.Then {
 		f, target := w.named(then), w.ledgerOf(then.Key).shard
+		if w.shape.draft && !wr.recorded.entry.restored() {
+			w.noteEarlier(f)
+		}
 		l.books.owed[target], l.books.unqueued = append(l.books.owed[target], f), append(l.books.unqueued, f)
 	}
 }
@@ -93,6 +101,8 @@ func (w *world) recordPrivate(l *ledger, e *loggedEntry, logged *entry.Write) {
 		w.recordRefused(l, e, logged)
 	case followup.LockKey(0)[1]:
 		w.recordLock(l, e, logged)
+	case followup.DeferredKey(0)[1]:
+		w.recordDeferred(l, e, logged)
 	}
 }
 
@@ -135,6 +145,13 @@ func (w *world) recordSlot(l *ledger, e *loggedEntry, logged *entry.Write) {
 
 // settleFollowUp takes one that its target has applied or refused.
 func (w *world) settleFollowUp(l *ledger, e *loggedEntry, f *followUp, client string, seq uint64) {
+	if !w.leaveDeferred(l, f) {
+		w.takeFollowUp(l, e, f, client, seq)
+	}
+}
+
+// takeFollowUp takes one that is done as far as its line goes.
+func (w *world) takeFollowUp(l *ledger, e *loggedEntry, f *followUp, client string, seq uint64) {
 	w.logf("shard %d entry %d does %v", l.shard, e.index, f)
 	if !f.wasDone && f.done == nil {
 		f.doneAs = f.number
@@ -161,6 +178,7 @@ func (w *world) settleFollowUp(l *ledger, e *loggedEntry, f *followUp, client st
 	case seq < e.times.Horizon:
 		w.reach(FollowUpLate)
 	}
+	w.checkRecordOrder(f)
 	if source != l {
 		w.checkNoted(e, f)
 	}

@@ -36,6 +36,9 @@ func (s *shape) foundingFormats() cluster.Formats {
 	if s.format == newestFormat || s.format == upgradedFormat && s.clusterID != "" {
 		format = cluster.NewestFormat
 	}
+	if s.draft {
+		format = cluster.Format10
+	}
 	return cluster.Formats{Required: format, InUse: format}
 }
 

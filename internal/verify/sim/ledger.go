@@ -200,6 +200,7 @@ func (w *world) recordEntry(l *ledger, e *loggedEntry) {
 		}
 	}
 	w.checkAllQueued(l)
+	w.checkDeferred(l)
 	w.checkEmptiedErased(l)
 }
 

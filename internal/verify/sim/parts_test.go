@@ -21,6 +21,13 @@ func TestDisastersWithParts(t *testing.T) {
 	checkSeeds(t, RecoveredFollowUpSeeds+partSeeds, defaultSeeds*2/3)
 }
 
+func TestSeedsWithPartsInTheDraftFormat(t *testing.T) {
+	const seeds = partSeeds + InDraftFormat
+	checkSeeds(t, FollowUpSeeds+seeds, defaultSeeds).checkReached(t, seedsToReachAll, FollowUpDeferred, OrderAcrossHomes)
+	checkSeeds(t, RestoredFollowUpSeeds+seeds, defaultSeeds/6)
+	checkSeeds(t, RecoveredFollowUpSeeds+seeds, defaultSeeds/6)
+}
+
 func TestEveryFamilyWithParts(t *testing.T) {
 	for _, family := range familiesInEveryFormat {
 		checkSeeds(t, family+partSeeds, defaultSeeds/15)

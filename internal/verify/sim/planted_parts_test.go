@@ -84,6 +84,21 @@ var plantedPartBugs = []plantedBug{
 		old:  "if inDoubt || held.questioned {", new: "if false {",
 	},
 	{
+		name: "commit-leaves-no-trail", breaks: RecordOrder, seeds: FollowUpSeeds + partSeeds + InDraftFormat,
+		file: "engine/owner/parts_vote.go",
+		old:  "o.parts.trails.leave(end, held.Home, number)", new: "",
+	},
+	{
+		name: "prepare-passes-the-shards-own-queue", breaks: RecordOrder, seeds: FollowUpSeeds + partSeeds + InDraftFormat,
+		file: "engine/owner/parts_trails.go",
+		old:  "} else if home == o.shard {", new: "} else {",
+	},
+	{
+		name: "new-owner-forgets-the-deferred", breaks: FollowUpsOnce, seeds: FollowUpSeeds + partSeeds + InDraftFormat,
+		file: "engine/owner/parts.go",
+		old:  "p.startDeferred(deferred)", new: "p.deferred.slots = slotsOf(deferred)",
+	},
+	{
 		name: "lockless-commit-not-listed", breaks: LossesListed, seeds: RecoveredFollowUpSeeds + partSeeds,
 		file: "engine/owner/parts_vote.go",
 		old:  "return tg.refuseNoted(t, line, encoded, []byte(end.Client), end.Seq, errLockLost)", new: "return true",

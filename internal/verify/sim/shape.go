@@ -74,8 +74,8 @@ type shape struct {
 	lineages  bool
 	// darkFor is added to the absence of a minority that goes dark. It is 0 in the seeds that have none.
 	darkFor time.Duration
-	// parts is for the seeds that have WithParts added.
-	parts bool
+	// parts is for the seeds that have WithParts added, and draft for those with InDraftFormat.
+	parts, draft bool
 	// strict is for StrictSeeds.
 	strict bool
 	// format says whether the cluster uses the newest format, and from when.
@@ -97,6 +97,7 @@ func drawShape(d dice) shape {
 		shards: pick(d, 1, 1, 2, 2, 3, 4),
 		format: d.format,
 		parts:  d.parts,
+		draft:  d.draft,
 		window: pick(d, 2*time.Second, 4*time.Second, 8*time.Second, 20*time.Second, 2*time.Minute),
 
 		segmentSize:    pick[int64](d, 256, 2048, 8192),
