@@ -34,6 +34,7 @@ func (o *Owner) evaluate(t *task) {
 	} else if t.predecessor == failed {
 		decided.Fingerprint, decided.Answer = call.AnyFingerprint, api.AppendMessage(nil, once.AfterFailed())
 	} else if o.parts != nil && o.meetsLock(t, brief.KeyID) {
+		o.reserveForClient(t)
 		return
 	} else if then != nil && o.parts != nil && o.holdsBackOwn(t, then) {
 		return

@@ -121,7 +121,7 @@ func (tg *target) takeFollowUp(t *task, source uint32, number uint64, encoded []
 		return true
 	}
 	if o.meetsLock(t, head.id) {
-		o.parts.locks.reserve(t, encoded)
+		tg.reserveForDelivery(t, encoded)
 		return false
 	}
 	if !ok {

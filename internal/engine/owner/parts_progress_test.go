@@ -9,6 +9,7 @@ import (
 
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/client"
+	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/base/limit"
 	"github.com/parcelwise/waybill/internal/base/timeout"
 )
@@ -172,19 +173,75 @@ func followUpsTo(keys ...string) *api.Delivery {
 	return d
 }
 
-func TestADeliveryWaitsForOneLockOnEachOfItsRecords(t *testing.T) {
+// passTwoBusyRecords has some calls go to two records in turn. Each has a lock, and a younger write that wants the next.
+// The last call must end with the second of those locks, and the younger writes must then get theirs.
+func passTwoBusyRecords(t *testing.T, begin func(r *partsRig, keys []string) (last *attempt)) {
 	r := newPartsRig(t)
-	var writes []*attempt
-	for age := range uint64(20) {
-		writes = append(writes, r.send(addTo(age+1, keyC, []string{keyA, keyB}[age%2])))
+	first, second := prepareBy(1, keyA), prepareBy(2, keyB)
+	r.finished(r.deliver(first))
+	r.finished(r.deliver(second))
+	younger := []*attempt{r.deliver(prepareBy(3, keyA)), r.deliver(prepareBy(4, keyB))}
+	last := r.finished(begin(r, slices.Repeat([]string{keyA, keyB}, 20)))
+	next := endOf(second.Prepare)
+	next.After, next.Numbers = r.finished(r.deliver(endOf(first.Prepare))).response.GetDelivered().Mark, []uint64{start + 1}
+	r.finished(r.deliver(next))
+	require.NotNil(t, last.response)
+	for _, prepare := range younger {
+		require.EqualValues(t, 22, prepare.response.GetDelivered().Vote.Results[0].GetTotal())
 	}
-	r.carry(noEnd)
-	delivery := r.deliver(followUpsTo(slices.Repeat([]string{keyA, keyB}, 20)...))
-	for delivery.response == nil {
-		require.True(t, r.step(anyDelivery))
-	}
-	require.EqualValues(t, 2, r.env.Stats.PartsApplied)
-	r.carry(anyDelivery)
-	require.EqualValues(t, 20, writes[19].total())
-	require.EqualValues(t, 30, r.bagsIn(keyA))
+}
+
+func TestADeliveryWaitsForOneLockOnEachOfItsRecords(t *testing.T) {
+	passTwoBusyRecords(t, func(r *partsRig, keys []string) *attempt { return r.deliver(followUpsTo(keys...)) })
+}
+
+func TestAClientsWritesInOrderWaitForOneLockOnEachOfTheirRecords(t *testing.T) {
+	passTwoBusyRecords(t, func(r *partsRig, keys []string) (last *attempt) {
+		var after uint64
+		for i, key := range keys {
+			w := addOne("hub", start-50+uint64(i), after)
+			w.Key, after = key, w.Seq
+			last = r.send(w)
+		}
+		return last
+	})
+}
+
+func TestAFollowUpWaitsBehindALastingLockAndItsLineGoesOn(t *testing.T) {
+	r := newPartsRig(t)
+	r.env.Formats.InUse = cluster.Format10
+	prepare := prepareBy(1, keyA)
+	prepare.Prepare.FollowUp.Ops = []*api.Op{client.AddWithin("bags", 1, 0, 1)}
+	r.finished(r.deliver(prepare))
+	r.wait(time.Second)
+	require.NotNil(t, r.finished(r.deliver(followUpsTo(keyA, keyB, keyA))).response.GetDelivered())
+	require.EqualValues(t, 1, r.bagsIn(keyB))
+
+	r.applied.Private, r.applied.Locking = true, true
+	r.failOver(0)
+	r.settle()
+	require.Equal(t, 2, r.owner.FollowUps().Queued)
+	r.finished(r.deliver(endOf(prepare.Prepare)))
+	require.EqualValues(t, 3, r.bagsIn(keyA))
+	require.Equal(t, cluster.FollowUps{}, r.owner.FollowUps())
+}
+
+func TestAWriteWaitsForTheFollowUpOfAnEarlierOneFromAnotherHome(t *testing.T) {
+	r := newPartsRig(t)
+	r.env.Formats.InUse = cluster.Format10
+	prepare := prepareBy(1, keyA)
+	prepare.Prepare.Then = []uint64{api.HashOf(keyB)}
+	r.finished(r.deliver(prepare))
+	r.finished(r.deliver(endOf(prepare.Prepare)))
+	r.applied.Private, r.applied.Locking = true, true
+	r.failOver(0)
+
+	same, other := addTo(2, keyA), addTo(3, keyA)
+	same.Then, other.Then = []*api.FollowUp{client.Then(keyB, same.Ops...)}, []*api.FollowUp{client.Then(keyC, same.Ops...)}
+	waiting := r.finished(r.send(same))
+	require.EqualValues(t, 2, r.finished(r.send(other)).total())
+	require.Nil(t, waiting.response)
+	question := r.take(func(d *api.Delivery) bool { return d.Awaited != nil })[0]
+	r.respond(question, &api.Delivered{Mark: &api.DeliveryMark{Number: question.Awaited.Through}})
+	require.EqualValues(t, 3, waiting.total())
 }

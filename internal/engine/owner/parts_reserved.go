@@ -2,20 +2,22 @@ package owner
 
 import (
 	"cmp"
+	"iter"
 	"maps"
 	"slices"
 
 	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/base/codec"
 	"github.com/parcelwise/waybill/internal/engine/lock"
 )
 
-// A delivery of follow-ups goes in order. If each of its records were locked again while it waits for another,
-// it would do one follow-up in each lock's life. So while it waits, it keeps younger writes from locking those records.
+// A delivery of follow-ups goes in order, and so do one client's writes. If each of their records were locked again while they wait
+// for another, one would go in each lock's life. So while they wait, they keep younger writes from locking those records.
 
-// reservation is a waiting delivery's claim on the records of its follow-ups.
+// reservation is the claim of a task that waits for a lock, on its own record and on the records of all that is behind it.
 type reservation struct {
 	task *task
-	// done is set when the delivery needs the records no more.
+	// done is set when a delivery needs the records no more.
 	done    bool
 	records map[uint64]bool
 	// seq is that of the youngest write that had a lock on any of them. Only later writes are kept out, so none of those is waited for,
@@ -33,18 +35,13 @@ func (ls *locks) unreserve(t *task) {
 	}
 }
 
-// reserve is for a delivery that has met a lock with the first of these follow-ups.
-func (ls *locks) reserve(t *task, encoded [][]byte) {
+// reserve is for a task that has met a lock. It takes the hashes of the keys.
+func (ls *locks) reserve(t *task, hashes iter.Seq[uint64]) {
 	if t.answered() || slices.ContainsFunc(ls.reservations, func(r *reservation) bool { return r.task == t }) {
 		return
 	}
 	r := &reservation{task: t, records: map[uint64]bool{}, keptOut: map[lock.Lock]*task{}}
-	for _, followUp := range encoded {
-		var queued api.Plain
-		if !ls.owner.followUps.target.decode(followUp, &queued) {
-			break
-		}
-		hash := api.HashOf(string(queued.Key))
+	for hash := range hashes {
 		if r.records[hash] = true; ls.on(hash) != nil {
 			r.seq = max(r.seq, ls.on(hash).Seq)
 		}
@@ -52,7 +49,31 @@ func (ls *locks) reserve(t *task, encoded [][]byte) {
 	ls.reservations = append(ls.reservations, r)
 }
 
-// isKeptOut reports whether a prepare for a free record must leave it to a delivery. The task then waits or is answered.
+// reserveForDelivery is for one that has met a lock with the first of these follow-ups.
+func (tg *target) reserveForDelivery(t *task, encoded [][]byte) {
+	tg.owner.parts.locks.reserve(t, func(yield func(uint64) bool) {
+		var queued api.Plain
+		for i := 0; i < len(encoded) && tg.decode(encoded[i], &queued) && yield(api.HashOf(codec.ViewString(queued.Key))); {
+			i++
+		}
+	})
+}
+
+// reserveForClient is for a write that has met a lock, if later writes of its client are held for it.
+func (o *Owner) reserveForClient(t *task) {
+	if t.answered() || len(o.held[t.call.Brief().ClientID]) == 0 {
+		return
+	}
+	o.parts.locks.reserve(t, func(yield func(uint64) bool) {
+		for _, write := range slices.Concat([]*task{t}, o.held[t.call.Brief().ClientID]) {
+			if !write.answered() && !yield(write.call.Brief().KeyID.Hash) {
+				return
+			}
+		}
+	})
+}
+
+// isKeptOut reports whether a prepare for a free record must leave it to a reservation. The task then waits or is answered.
 func (ls *locks) isKeptOut(t *task, wanted lock.Lock) bool {
 	for _, r := range ls.reservations {
 		if r.isOver() || wanted.Seq <= r.seq || !r.records[wanted.KeyHash] {
