@@ -104,6 +104,9 @@ func printStatus(w io.Writer, s diagnosedStatus) {
 	if f := s.FollowUps; f.Queued+f.Refused > 0 {
 		fmt.Fprintf(w, "follow-ups\t%d queued, the oldest for %.1f s; %d refused\n", f.Queued, f.Lag, f.Refused)
 	}
+	if locks := s.FollowUps.Locks; len(locks) > 0 {
+		fmt.Fprintf(w, "locks\t%s\n", describeLocks(locks))
+	}
 	if s.TrustsDisks {
 		fmt.Fprintln(w, "disks\ttrusted: a machine that reboots waits for no peer. Never put a disk back")
 	} else if k := s.Keepers; k.Count > 0 && k.CoverAReboot() {
@@ -133,4 +136,19 @@ func describeCopies(c cluster.Copies) string {
 	}
 	const longest = 1e8
 	return fmt.Sprintf("%s: %v at %s/s", text, time.Duration(min(math.Ceil(c.SecondsLeft), longest))*time.Second, humanize.Bytes(uint64(c.Rate)))
+}
+
+// describeLocks names the shards of the first few. The JSON has them all.
+func describeLocks(locks []cluster.StuckLocks) string {
+	const most = 5
+	var named []string
+	total := 0
+	for i, l := range locks {
+		if total += l.Count; i < most {
+			named = append(named, fmt.Sprintf("%d in shard %d for shard %d", l.Count, l.Shard, l.Home))
+		} else if i == most {
+			named = append(named, "and more")
+		}
+	}
+	return fmt.Sprintf("%d records stay locked for writes whose shards do not answer: %s", total, strings.Join(named, ", "))
 }

@@ -129,9 +129,19 @@ type FollowUps struct {
 	Lag    float64 `json:"lag_seconds"`
 	// Refused could not apply, and are kept for an operator.
 	Refused int `json:"refused"`
+	// Locks has those whose ends can't come, as their homes do not answer.
+	Locks []StuckLocks `json:"locks,omitempty"`
+}
+
+// StuckLocks counts the records of a shard that stay locked until the home of their writes is back.
+type StuckLocks struct {
+	Shard uint32 `json:"shard"`
+	Home  uint32 `json:"home"`
+	Count int    `json:"count"`
 }
 
 // Add counts those of more shards.
 func (f *FollowUps) Add(more FollowUps) {
 	f.Queued, f.Lag, f.Refused = f.Queued+more.Queued, max(f.Lag, more.Lag), f.Refused+more.Refused
+	f.Locks = append(f.Locks, more.Locks...)
 }

@@ -50,6 +50,7 @@ func (o *Owner) FollowUps() (counts cluster.FollowUps) {
 	counts.Queued, counts.Refused = f.source.queue.Len(), f.refused.len()
 	if o.parts != nil {
 		counts.Queued += o.parts.deferred.count
+		counts.Locks = o.parts.locks.stuck()
 	}
 	return counts
 }

@@ -1,9 +1,11 @@
 package owner
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/engine/lock"
 )
 
@@ -85,6 +87,20 @@ func (ls *locks) asked(d *api.Delivery, response *api.Response) {
 // isStuck reports whether the lock's home does not answer. The lock must stay all the same, as its write may have applied.
 func (ls *locks) isStuck(held *heldLock) bool {
 	return held.unanswered || held.asking && ls.owner.isOverdue(held.askedAt)
+}
+
+// stuck counts such locks by their homes.
+func (ls *locks) stuck() (all []cluster.StuckLocks) {
+	byHome := map[uint32]int{}
+	for _, held := range ls.bySlot {
+		if held != nil && ls.isStuck(held) {
+			byHome[held.Home]++
+		}
+	}
+	for _, home := range slices.Sorted(maps.Keys(byHome)) {
+		all = append(all, cluster.StuckLocks{Shard: ls.owner.shard, Home: home, Count: byHome[home]})
+	}
+	return all
 }
 
 // tick asks about the locks that have lasted, and sends away the calls that may wait for long.

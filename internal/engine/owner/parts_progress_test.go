@@ -226,6 +226,15 @@ func TestAFollowUpWaitsBehindALastingLockAndItsLineGoesOn(t *testing.T) {
 	require.Equal(t, cluster.FollowUps{}, r.owner.FollowUps())
 }
 
+func TestALockWhoseHomeIsSilentIsReported(t *testing.T) {
+	r := newPartsRig(t)
+	r.finished(r.deliver(prepareBy(1, keyA)))
+	r.wait(time.Second)
+	require.Empty(t, r.owner.FollowUps().Locks)
+	r.wait(time.Second)
+	require.Equal(t, []cluster.StuckLocks{{Shard: 0, Home: 1, Count: 1}}, r.owner.FollowUps().Locks)
+}
+
 func TestAWriteWaitsForTheFollowUpOfAnEarlierOneFromAnotherHome(t *testing.T) {
 	r := newPartsRig(t)
 	r.env.Formats.InUse = cluster.Format10
