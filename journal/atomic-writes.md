@@ -36,6 +36,8 @@ On the command line it is `waybill add truck/7 bags 1 --max 10 --with 'move bag/
 
 ## The design
 
+This is the design of 1.4.0. [Its timer has since been replaced by rules](locks-by-evidence.md).
+
 It is a two-phase commit with wound-wait locks. [`lock/doc.go`](../internal/engine/lock/doc.go) has the eight rules, and the files
 `internal/engine/owner/parts*.go` carry them out. The shard of `key` is the write's **home**, and its owner is the coordinator.
 The design adds little, because two things were there already:

@@ -112,7 +112,7 @@ func collectOwners(m metricSink, stats *core.Stats) {
 	m.counter("follow_ups_written", "Follow-ups that owners here logged with their writes.", stats.FollowUpsQueued)
 	m.counter("follow_ups_applied", "Follow-ups whose effects owners here logged.", stats.FollowUpsApplied)
 	m.counter("parts_attempts", "Attempts that owners here began at writes with parts.", stats.Attempts)
-	m.counter("parts_attempts_given_way", "Those of them that gave up their locks to an older write, and began again.", stats.AttemptsWounded)
+	m.counter("parts_attempts_given_way", "Locks that those attempts gave up to other writes, and asked for again.", stats.AttemptsWounded)
 	m.counter("parts_applied", "Parts of writes whose effects owners here logged.", stats.PartsApplied)
 	m.gauge("follow_ups_queued", "Follow-ups that wait here for their targets.", uint64(stats.FollowUps.Queued))
 	m.gauge("follow_ups_lag_milliseconds", "How long the oldest follow-up that is queued here has waited.", uint64(stats.FollowUps.Lag*1000))

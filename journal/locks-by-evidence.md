@@ -1,0 +1,63 @@
+# Locks that end by evidence
+
+## The problem
+
+In 1.4.0 one timer of a second, `lockTime`, made six decisions about [writes with parts](atomic-writes.md). It ended an attempt, refused waiters, asked about a lock,
+paced that question, gave up on a commit, and guessed that another node had given up. Some of those must be quick, and some must outlast a remote commit, so no value was right.
+Seven scripts of an independent test showed writes that waited far too long, or for ever.
+
+The simulator had seen none of it. It asked only that writes end once all is well, and its disks and links were all alike. `TestWritesWithPartsMakeProgress` now gives
+them unequal speeds, and counts the commits that the oldest write takes. **1.4.0 broke that bound in 12 of the first 150 seeds.** A first version, with shorter runs
+and fewer clients, caught it in only 1 of 100.
+
+## The rules
+
+[`lock/doc.go`](../internal/engine/lock/doc.go) has them. These are the choices behind them.
+
+| Question | Choice | What lost, and why |
+|---|---|---|
+| How does a home tell a slow shard from a dead one? | It sends a waiting prepare again at each tick. The shard gives the copy the place, and answers the one before. | The router's word takes 4 s. A timer that doubles sets the oldest write back several times. |
+| Who decides, if the client is between two tries? | The home makes a copy of the write, and judges it as any late copy. | To hold the locks for the retry needs a timer. To release them starves a client that backs off. |
+| What does a younger write lose to an older one? | The one lock. It keeps its other locks and places. | To begin again cost every round trip anew. |
+| When is the end of a lock asked for? | Not before its vote has left. | A write with one part was often stopped just as it could have been decided. |
+| How does a shard learn of an abandoned lock? | A new owner asks about all. Others ask when the news of a home's new term comes. | To ask whenever a plain write meets a lock would let plain writes starve the attempts of a 1.4.0 home. |
+| How does a question spare a live attempt? | By the field `ends`, which a question did not use. | A node of 1.4.0 refuses a request with a field that it does not know. |
+| What of an attempt that queues for a busy record? | After a second it gives its other locks back, and asks again when it has its turn. | Plain writes to those records would wait as long as the queue. |
+
+**A second is still in the code**, as `patience`. Silence can only be told by time. It says when a shard or a home counts as silent, when a lock is first asked about, and when a client is told `LOCKED`.
+A wrong guess costs an attempt some locks, and it then waits twice as long. Safety rests on none of this.
+
+**Beside nodes of 1.4.0** nothing new is stored, and no new field is sent. An old home takes a sparing question as one that ends the lock, at the age at which it would have given up anyway.
+An old part's shard does not answer the earlier copy of a prepare, and so looks silent after a second. Writes that involve an old owner thus keep the old stalls.
+
+**A wrong guess.** We expected prompt questions to mend [`parts-on-slow-disks`](bugs/parts-on-slow-disks.md). They took it from 13.4 s to 12.3 s. The rest was in when a node begins its syncs.
+We also designed an answer that frees the lock of an earlier term without a commit. It would save one commit after a failover, and was not needed.
+
+## Follow-ups and locks
+
+**Busy locks.** A delivery that waits for a lock keeps writes off its other records, if they are younger than all that hold locks there. It never waits for a write that it keeps out, so there is no deadlock.
+One client's writes that are held in order do the same. To let a delivery end younger locks would have starved writes with several parts.
+
+**Lasting locks.** From format 10 on, the target keeps the follow-up as a private record, and applies it in the entry that ends the lock. We found no safe way in format 9:
+
+- If the source moved the follow-up to the back of its line, a late copy of the first delivery could apply it too.
+- If the target queued it to itself, an owner of 1.4.0 would let later follow-ups for that key pass it.
+
+## The order of follow-ups across homes
+
+Two writes to one record may have different homes, if the record is a part of either. Their follow-ups for one key then took different lines.
+
+| Option | Outcome |
+|---|---|
+| Queue the follow-ups with the part's commit | That keeps the part's order, and loses that of the write's own key and of any other part. |
+| Hold the lock until the follow-ups are done | A dead target would keep sound records locked, and a follow-up for the write's own part would wait for ever. |
+| Answer `APPLIED` only then | It mends one client's sequence, and no other. |
+| Let the later follow-up wait at its target | No write would wait. But one dead home would stop the lines of healthy ones, and a recovery could lose what is waited for. |
+| **Let the later write wait** | Chosen. It waits only if it shares a record and a follow-up's key with an earlier write of another home, whose follow-up is still on its way. |
+
+The record's shard logs a trail with the part's commit, and asks the home at each tick how far that line is done. It asks at once if a write waits.
+The trails in a shard are bounded only by what their homes can queue.
+
+## Figures
+
+All of these are from a machine that other work kept busy, so they are rough.
