@@ -30,6 +30,8 @@ A wrong guess costs an attempt some locks, and it then waits twice as long. Safe
 **Beside nodes of 1.4.0** nothing new is stored, and no new field is sent. An old home takes a sparing question as one that ends the lock, at the age at which it would have given up anyway.
 An old part's shard does not answer the earlier copy of a prepare, and so looks silent after a second. Writes that involve an old owner thus keep the old stalls.
 
+**A mistake that the simulator found.** A lock that had lasted was first asked about at every tick. With a very short queue for admission, those questions kept out the delivery with the ends for ever. Now they are a second apart.
+
 **A wrong guess.** We expected prompt questions to mend [`parts-on-slow-disks`](bugs/parts-on-slow-disks.md). They took it from 13.4 s to 12.3 s. The rest was in when a node begins its syncs.
 We also designed an answer that frees the lock of an earlier term without a commit. It would save one commit after a failover, and was not needed.
 
@@ -38,7 +40,8 @@ We also designed an answer that frees the lock of an earlier term without a comm
 **Busy locks.** A delivery that waits for a lock keeps writes off its other records, if they are younger than all that hold locks there. It never waits for a write that it keeps out, so there is no deadlock.
 One client's writes that are held in order do the same. To let a delivery end younger locks would have starved writes with several parts.
 
-**Lasting locks.** From format 10 on, the target keeps the follow-up as a private record, and applies it in the entry that ends the lock. We found no safe way in format 9:
+**Lasting locks.** From format 10 on, the target keeps the follow-up as a private record, and applies it once the record is free.
+At first all of them applied in the entry that ended the lock, but the simulator showed that this broke the bound on pending bytes. We found no safe way in format 9:
 
 - If the source moved the follow-up to the back of its line, a late copy of the first delivery could apply it too.
 - If the target queued it to itself, an owner of 1.4.0 would let later follow-ups for that key pass it.

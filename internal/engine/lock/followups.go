@@ -7,9 +7,9 @@ import (
 	"github.com/parcelwise/waybill/internal/model/record"
 )
 
-// Deferred is a follow-up that its target has taken and keeps behind a lock. It applies in the entry that ends the lock.
+// Deferred is a follow-up that its target has taken and keeps behind a lock. It applies once the record is free.
 type Deferred struct {
-	// Place rises among those that wait for one lock.
+	// Place rises among those that wait for one record.
 	Place  int
 	Source uint32
 	// Data is an encoded api.QueuedFollowUp.

@@ -117,8 +117,8 @@ func (tg *target) takeFollowUp(t *task, source uint32, number uint64, encoded []
 		return false
 	}
 	head, ok := o.head(codec.ViewString(queued.Key))
-	if o.parts != nil && tg.defers(source, encoded[0], &queued, head.id.Hash) {
-		return true
+	if o.parts != nil && o.parts.deferred.concerns(head.id.Hash) {
+		return o.parts.deferred.add(t, source, encoded[0], &queued, head.id.Hash)
 	}
 	if o.meetsLock(t, head.id) {
 		tg.reserveForDelivery(t, encoded)

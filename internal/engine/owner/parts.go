@@ -43,6 +43,7 @@ type parts struct {
 func (o *Owner) needParts() *parts {
 	if o.parts == nil {
 		o.parts = &parts{home: newHome(o), ends: newEnds(o), locks: newLocks(o), trails: newTrails(o)}
+		o.parts.deferred = deferrals{owner: o, byRecord: map[uint64]*deferredList{}}
 		o.env.withParts = append(o.env.withParts, o)
 	}
 	return o.parts
@@ -70,7 +71,7 @@ func (o *Owner) loadParts() {
 	}, func() {
 		p.announced = true
 		p.locks.start(locks)
-		p.startDeferred(deferred)
+		p.deferred.start(deferred)
 		p.trails.start(trails)
 		o.loadFollowUps()
 	})
@@ -82,6 +83,7 @@ func (p *parts) tick() {
 		p.home.tick()
 		p.ends.tick()
 		p.locks.tick()
+		p.deferred.tick()
 		p.trails.tick()
 	}
 }

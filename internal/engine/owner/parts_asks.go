@@ -61,7 +61,7 @@ func (env *Env) ReviewLocks() {
 // ask has one question open at a time. Unless the lock is needed or an orphan, the question spares an attempt that is alive.
 func (ls *locks) ask(held *heldLock) {
 	o := ls.owner
-	if held.questioned = true; held.asking || !o.Serves() {
+	if held.asking || !o.Serves() {
 		return
 	}
 	held.asking, held.askedAt = true, o.env.Now.Mono
@@ -80,13 +80,18 @@ func (ls *locks) asked(d *api.Delivery, response *api.Response) {
 		held.unanswered = held.unanswered || response.GetAnswer().GetCause() != api.Cause_OVERLOADED
 		return
 	}
-	held.heard, held.unanswered, held.ending = ls.owner.env.Now.Mono, false, !d.Ends
+	held.vouched, held.unanswered, held.ending = true, false, !d.Ends
 	ls.review(held)
 }
 
 // isStuck reports whether the lock's home does not answer. The lock must stay all the same, as its write may have applied.
 func (ls *locks) isStuck(held *heldLock) bool {
 	return held.unanswered || held.asking && ls.owner.isOverdue(held.askedAt)
+}
+
+// isInDoubt reports whether a lock has lasted, and its home is not known to be there.
+func (ls *locks) isInDoubt(held *heldLock) bool {
+	return ls.owner.isOverdue(held.since) && (!held.vouched || ls.isStuck(held))
 }
 
 // stuck counts such locks by their homes.
@@ -110,8 +115,9 @@ func (ls *locks) tick() {
 		if held == nil {
 			continue
 		}
-		r, inDoubt := held.record, o.isOverdue(held.heard)
-		if inDoubt || held.questioned {
+		r, inDoubt := held.record, ls.isInDoubt(held)
+		// If each tick had questions, they could keep the very ends out of an overloaded node.
+		if o.isOverdue(held.askedAt) {
 			ls.ask(held)
 		}
 		for _, t := range slices.Concat(r.writes, r.reads) {

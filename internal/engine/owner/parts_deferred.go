@@ -3,6 +3,7 @@ package owner
 import (
 	"bytes"
 	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/parcelwise/waybill/api"
@@ -11,20 +12,31 @@ import (
 	"github.com/parcelwise/waybill/internal/base/limit"
 	"github.com/parcelwise/waybill/internal/engine/followup"
 	"github.com/parcelwise/waybill/internal/engine/lock"
+	"github.com/parcelwise/waybill/internal/model/call"
 )
 
 // A lock stays for as long as its home is away. A follow-up that waited for it in its line would hold up all behind it. So from
-// format 10 on, the target takes such a follow-up and keeps it behind the lock. Those for one record apply in the entry that
-// ends its lock, in the order in which they came. None can be passed, since they exist only while their record is locked.
+// format 10 on, the target takes such a follow-up and keeps it behind the lock. Those for one record apply once that is free,
+// in the order in which they came. Until then, any later follow-up for the record joins them.
 
 // deferredOverhead is what one counts for besides its bytes.
 const deferredOverhead = 64
 
-// deferrals is a shard's account of those follow-ups.
+// deferrals has a shard's deferred follow-ups.
 type deferrals struct {
-	slots  slots
-	count  int
-	weight int
+	owner *Owner
+	slots slots
+	// byRecord has them by the hashes of their keys.
+	byRecord      map[uint64]*deferredList
+	count, weight int
+}
+
+type deferredList struct {
+	keyHash uint64
+	items   []deferred
+	weight  int
+	// waits is set while a task of the list's own waits for room or for a head.
+	waits bool
 }
 
 type deferred struct {
@@ -32,86 +44,102 @@ type deferred struct {
 	slot int
 }
 
-// deferredList has those behind one lock. They all have one key, although others may have the same hash.
-type deferredList struct {
-	key    string
-	items  []deferred
-	weight int
-}
-
-// startDeferred takes the slots that a new owner has found, after the locks.
-func (p *parts) startDeferred(found []*lock.Deferred) {
-	p.deferred.slots = slotsOf(found)
+// start takes the slots that a new owner has found.
+func (ds *deferrals) start(found []*lock.Deferred) {
+	ds.slots = slotsOf(found)
 	for slot, d := range found {
 		if d != nil {
-			key := refusedOf(d.Data, "").FollowUp.GetKey()
-			p.keepBehind(p.locks.on(api.HashOf(key)), key, deferred{d, slot})
+			ds.place(api.HashOf(refusedOf(d.Data, "").FollowUp.GetKey()), deferred{d, slot})
 		}
 	}
 }
 
-func (p *parts) keepBehind(held *heldLock, key string, d deferred) {
-	list, weight := &held.deferred, len(d.Data)+deferredOverhead
+func (ds *deferrals) place(keyHash uint64, d deferred) {
+	list := ds.byRecord[keyHash]
+	if list == nil {
+		list = &deferredList{keyHash: keyHash}
+		ds.byRecord[keyHash] = list
+	}
 	at, _ := slices.BinarySearchFunc(list.items, d.Place, func(other deferred, place int) int { return cmp.Compare(other.Place, place) })
-	list.key, list.items, list.weight = key, slices.Insert(list.items, at, d), list.weight+weight
-	p.deferred.count, p.deferred.weight = p.deferred.count+1, p.deferred.weight+weight
+	list.items = slices.Insert(list.items, at, d)
+	ds.charge(list, d, 1)
 }
 
-// defers reports whether a follow-up's record has a lock that has lasted, and the follow-up is now behind it in the open entry.
-// Each record may have as much room as is still free.
-func (tg *target) defers(source uint32, encoded []byte, queued *api.Plain, keyHash uint64) bool {
-	o, p := tg.owner, tg.owner.parts
-	held := p.locks.on(keyHash)
-	if held == nil || !o.env.Formats.Uses(cluster.Format10) || !o.isOverdue(held.since) {
-		return false
+// charge counts one, or with a sign of -1 takes that back.
+func (ds *deferrals) charge(list *deferredList, d deferred, sign int) {
+	weight := sign * (len(d.Data) + deferredOverhead)
+	list.weight, ds.weight, ds.count = list.weight+weight, ds.weight+weight, ds.count+sign
+}
+
+// concerns reports whether a follow-up for a record must be deferred.
+func (ds *deferrals) concerns(keyHash uint64) bool {
+	o := ds.owner
+	held := o.parts.locks.on(keyHash)
+	return ds.byRecord[keyHash] != nil || held != nil && o.env.Formats.Uses(cluster.Format10) && o.isOverdue(held.since)
+}
+
+// add defers one in the open entry. Each record may have as much room as is still free. If there is none, the task is answered.
+func (ds *deferrals) add(t *task, source uint32, encoded []byte, queued *api.Plain, keyHash uint64) (done bool) {
+	o, place, weight := ds.owner, 0, 0
+	if list := ds.byRecord[keyHash]; list != nil {
+		place, weight = list.items[len(list.items)-1].Place+1, list.weight
 	}
-	list := &held.deferred
-	if len(list.items) > 0 && list.key != codec.ViewString(queued.Key) || o.env.Limits.Reached(limit.QueueMemory, p.deferred.weight+list.weight) {
+	if o.env.Limits.Reached(limit.QueueMemory, ds.weight+weight) {
+		o.answer(t, lockedAnswer("too many follow-ups are waiting for locks"))
 		return false
 	}
 	o.noteFollowUp(source, queued.Client, queued.Seq)
-	d := deferred{&lock.Deferred{Place: len(list.items), Source: source, Data: bytes.Clone(encoded)}, p.takeSlot(&p.deferred.slots)}
-	p.keepBehind(held, string(queued.Key), d)
+	d := deferred{&lock.Deferred{Place: place, Source: source, Data: bytes.Clone(encoded)}, o.parts.takeSlot(&ds.slots)}
+	ds.place(keyHash, d)
 	o.logPrivate(followup.DeferredKey(d.slot), d.Append(o.env.privateHead))
 	return true
 }
 
-// awaitDeferred returns the head that the follow-ups behind a lock are for. If that takes a read, or they could
-// not be listed as refused, the task waits or is answered.
-func (tg *target) awaitDeferred(t *task, held *heldLock) (before head, ready bool) {
-	if len(held.deferred.items) == 0 {
-		return before, true
+// applyTo does those for a record as far as it can now.
+func (ds *deferrals) applyTo(keyHash uint64) {
+	o, tg, list := ds.owner, &ds.owner.followUps.target, ds.byRecord[keyHash]
+	for list != nil && !list.waits && len(list.items) > 0 && o.parts.locks.on(keyHash) == nil && o.Serves() && !tg.refused.isFull() {
+		var queued api.Plain
+		d := list.items[0]
+		tg.decode(d.Data, &queued)
+		if !o.hasRoomFor(queued.Client) {
+			o.awaitRoom(list.task())
+			return
+		}
+		h, ok := o.head(codec.ViewString(queued.Key))
+		if !ok {
+			o.loadHead(h, list.task())
+			return
+		}
+		o.inOneEntry(func() {
+			if err := tg.apply(&queued, h); err != nil {
+				tg.refused.add(refusedOf(d.Data, err.Error()))
+				o.logFollowUpState()
+			}
+			o.noteID(d.Source, queued.Client, queued.Seq)
+			o.parts.freeSlot(&ds.slots, d.slot, followup.DeferredKey(d.slot))
+		})
+		ds.charge(list, d, -1)
+		if list.items = list.items[1:]; len(list.items) == 0 {
+			delete(ds.byRecord, keyHash)
+		}
 	}
-	h, ok := tg.owner.head(held.deferred.key)
-	switch {
-	case !ok:
-		tg.owner.loadHead(h, t)
-	case tg.refused.isFull():
-		tg.owner.answer(t, tg.refused.fullAnswer())
-	default:
-		before = *h
-		before.latest = bytes.Clone(h.latest)
-		return before, true
-	}
-	return before, false
 }
 
-// applyDeferred follows the end of a lock, in the same entry.
-func (tg *target) applyDeferred(held *heldLock, before head) {
-	o, p := tg.owner, tg.owner.parts
-	for _, d := range held.deferred.items {
-		p.freeSlot(&p.deferred.slots, d.slot, followup.DeferredKey(d.slot))
-		h, ok := o.head(held.deferred.key)
-		if !ok {
-			h = &before // The owner keeps any head that a pending entry has changed.
-		}
-		var queued api.Plain
-		tg.decode(d.Data, &queued)
-		o.noteID(d.Source, queued.Client, queued.Seq)
-		if err := tg.apply(&queued, h); err != nil {
-			tg.refused.add(refusedOf(d.Data, err.Error()))
-			o.logFollowUpState()
-		}
+// task returns one that stands for the list while that waits. Nobody has made its call, so it is never answered.
+func (list *deferredList) task() *task {
+	list.waits = true
+	return &task{call: call.New(&api.Request{Request: &api.Request_Delivery{Delivery: &api.Delivery{}}}, nil), deferred: list}
+}
+
+func (ds *deferrals) resume(list *deferredList) {
+	list.waits = false
+	ds.applyTo(list.keyHash)
+}
+
+// tick takes up those that an earlier owner has left.
+func (ds *deferrals) tick() {
+	for _, keyHash := range slices.Sorted(maps.Keys(ds.byRecord)) {
+		ds.applyTo(keyHash)
 	}
-	p.deferred.count, p.deferred.weight = p.deferred.count-len(held.deferred.items), p.deferred.weight-held.deferred.weight
 }

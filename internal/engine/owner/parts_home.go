@@ -99,7 +99,7 @@ func (h *home) meetOwnLock(t *task, a *attempt, held *heldLock) {
 	case a != nil:
 		h.await(t, a)
 		locks.awaitOwn(a, held, write)
-	case write.Compare(held.Write) < 0 && !h.owner.isOverdue(held.heard):
+	case write.Compare(held.Write) < 0 && !locks.isInDoubt(held):
 		h.begin(t)
 	default:
 		locks.awaitEnd(t, held)

@@ -111,12 +111,6 @@ func (tg *target) takeEnd(t *task, line uint32, number uint64, encoded []byte) (
 	locks := &o.needParts().locks
 	held := locks.on(end.Lock.GetKeyHash())
 	isOwn := held != nil && held.Name == lock.NameOf(end.Lock) && held.Home == followup.ShardOf(line)
-	var before head
-	if isOwn {
-		if before, done = tg.awaitDeferred(t, held); !done {
-			return false
-		}
-	}
 	switch {
 	case end.FollowUp == nil:
 	case !isOwn:
@@ -127,7 +121,6 @@ func (tg *target) takeEnd(t *task, line uint32, number uint64, encoded []byte) (
 	if isOwn {
 		o.parts.trails.leave(end, held.Home, number)
 		locks.end(held)
-		tg.applyDeferred(held, before)
 	}
 	return true
 }

@@ -53,6 +53,7 @@ func (ls *locks) wake() {
 	o, freed := ls.owner, ls.freed
 	ls.freed, ls.waking = nil, true
 	for _, r := range freed {
+		o.parts.deferred.applyTo(r.keyHash)
 		writes, attempts := r.writes, r.attempts
 		r.writes, r.attempts = nil, nil
 		for _, t := range writes {
@@ -75,7 +76,7 @@ func (ls *locks) wake() {
 
 // mayWait sets a client's call, or a delivery of follow-ups, aside for a lock. It answers the task instead if the lock may stay for long.
 func (ls *locks) mayWait(t *task, held *heldLock) bool {
-	if ls.owner.isOverdue(held.heard) {
+	if ls.isInDoubt(held) {
 		ls.owner.answer(t, held.refusal())
 		return false
 	}

@@ -28,6 +28,9 @@ type task struct {
 	// passedLock is set once a read has waited for a lock.
 	passedLock bool
 
+	// deferred is set if the task only stands for some follow-ups that have waited behind a lock.
+	deferred *deferredList
+
 	// predecessor is what became of the one that a strict write names.
 	predecessor fate
 	// notFollowedUp is set once a cancel's id is known not to be a follow-up's.

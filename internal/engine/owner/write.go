@@ -12,6 +12,8 @@ import (
 func (o *Owner) decide(t *task) {
 	switch {
 	case t.answered():
+	case t.deferred != nil:
+		o.parts.deferred.resume(t.deferred)
 	case t.call.Brief().Kind == call.Other:
 		o.decidePrivate(t)
 	default:

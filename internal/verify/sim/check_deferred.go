@@ -9,7 +9,7 @@ import (
 )
 
 // From format 10 on, a target may keep a follow-up behind a lock. To its line it is then done. It must apply, or be
-// listed, in the entry that ends the lock and in its turn. And follow-ups keep the order of all records of their writes.
+// listed, once and in its turn. And follow-ups keep the order of all records of their writes.
 
 // RecordOrder is the promise about follow-ups whose writes share a record.
 const RecordOrder Property = "the follow-ups of one record's writes reach any other key in the order of those writes"
@@ -44,15 +44,6 @@ func (w *world) leaveDeferred(l *ledger, f *followUp) bool {
 	}
 	l.books.deferred = slices.Delete(l.books.deferred, first, first+1)
 	return true
-}
-
-// checkDeferred follows each entry.
-func (w *world) checkDeferred(l *ledger) {
-	for _, f := range l.books.deferred {
-		if l.lockOn(f.then.Key) == nil {
-			w.violate(FollowUpsOnce, "%v is deferred, and its record has no lock", f)
-		}
-	}
 }
 
 // noteEarlier gives the follow-up of a write that applies those that it must not pass.

@@ -335,6 +335,9 @@ func (w *world) undelivered() error {
 				return fmt.Errorf("%v is not done", owed[0])
 			}
 		}
+		if len(l.books.deferred) > 0 {
+			return fmt.Errorf("%v is still deferred", l.books.deferred[0])
+		}
 		if inUse := len(l.books.slots); inUse > 0 {
 			return fmt.Errorf("shard %d still has %d slots in use", l.shard, inUse)
 		}

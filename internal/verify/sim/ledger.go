@@ -200,7 +200,6 @@ func (w *world) recordEntry(l *ledger, e *loggedEntry) {
 		}
 	}
 	w.checkAllQueued(l)
-	w.checkDeferred(l)
 	w.checkEmptiedErased(l)
 }
 

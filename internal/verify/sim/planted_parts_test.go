@@ -81,7 +81,7 @@ var plantedPartBugs = []plantedBug{
 	{
 		name: "old-lock-never-asked-about", breaks: Liveness, seeds: FollowUpSeeds + partSeeds,
 		file: "engine/owner/parts_asks.go",
-		old:  "if inDoubt || held.questioned {", new: "if false {",
+		old:  "if o.isOverdue(held.askedAt) {", new: "if false {",
 	},
 	{
 		name: "commit-leaves-no-trail", breaks: RecordOrder, seeds: FollowUpSeeds + partSeeds + InDraftFormat,
@@ -94,9 +94,9 @@ var plantedPartBugs = []plantedBug{
 		old:  "} else if home == o.shard {", new: "} else {",
 	},
 	{
-		name: "new-owner-forgets-the-deferred", breaks: FollowUpsOnce, seeds: FollowUpSeeds + partSeeds + InDraftFormat,
+		name: "new-owner-forgets-the-deferred", breaks: Liveness, seeds: FollowUpSeeds + partSeeds + InDraftFormat,
 		file: "engine/owner/parts.go",
-		old:  "p.startDeferred(deferred)", new: "p.deferred.slots = slotsOf(deferred)",
+		old:  "p.deferred.start(deferred)", new: "p.deferred.slots = slotsOf(deferred)",
 	},
 	{
 		name: "lockless-commit-not-listed", breaks: LossesListed, seeds: RecoveredFollowUpSeeds + partSeeds,
