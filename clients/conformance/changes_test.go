@@ -22,6 +22,7 @@ import (
 var consumerCases = []testCase{
 	{"changes-over-a-slow-link", time.Hour, changesOverASlowLink},
 	{"changes-beside-a-dead-shard", time.Hour, changesBesideADeadShard},
+	{"a-time-accepts-no-loss", time.Hour, aTimeAcceptsNoLoss},
 }
 
 // A change is as drivers show one. Event is that of its second operation, and Counters counts those of its record.
@@ -127,6 +128,24 @@ func askedForChanges(request *http.Request) (asked *api.ChangesRequest, is bool)
 	body, _ := io.ReadAll(request.Body) // One that is cut short does not parse.
 	request.Body, asked = io.NopCloser(bytes.NewReader(body)), new(api.ChangesRequest)
 	return asked, protojson.Unmarshal(body, asked) == nil
+}
+
+// aTimeAcceptsNoLoss shows that a saved cursor is not sent with a leave to go on from the oldest changes, where the caller has named a time.
+func aTimeAcceptsNoLoss(t *testing.T, r *rig) {
+	d := r.start(nil)
+	cursor := d.do("changes", changesWith(object{"start": "now"})).Cursor
+	var accepted atomic.Bool
+	r.network.meddleWith(math.MaxInt64, http.MethodPost, func(_ http.ResponseWriter, request *http.Request) bool {
+		if asked, is := askedForChanges(request); is && asked.AcceptLoss {
+			accepted.Store(true)
+		}
+		return false
+	})
+	for _, start := range []string{"2027-01-09T14:30:00Z", "oldest"} {
+		page := d.do("changes", changesWith(object{"start": start, "cursor": cursor, "acceptLoss": true}))
+		require.NotEmpty(t, page.Cursor, page.Error)
+		require.Equal(t, start == "oldest", accepted.Load(), start)
+	}
 }
 
 // changesOverASlowLink cuts every large page off, as a node does to one that takes too long.

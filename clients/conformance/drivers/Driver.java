@@ -202,6 +202,9 @@ public final class Driver {
             reader.from(ChangeReader.From.valueOf(start.toUpperCase(Locale.ROOT)));
         }
         reader.part(command.getInt("part"), command.getInt("parts"));
+        if (command.optBoolean("acceptLoss")) {
+            reader.acceptLoss();
+        }
         boolean follow = command.getBoolean("follow");
         if (follow) {
             reader.follow();

@@ -60,9 +60,9 @@ const verbs = {
   },
   newest: ({ key, field, limit, max_stale_ms: maxStaleMillis }) => client.newest(key, field, limit, { maxStaleMillis }),
   follow: async ({ key, field, cursor }) => (await client.follow(key, field, { cursor }).next()).value,
-  async changes({ cursor, start, key, part, parts, follow }) {
+  async changes({ cursor, start, key, part, parts, follow, acceptLoss }) {
     const changes = [];
-    for await (const page of client.changes({ cursor, from: start.includes(":") ? new Date(start) : start, prefix: key, part, parts, follow })) {
+    for await (const page of client.changes({ cursor, from: start.includes(":") ? new Date(start) : start, prefix: key, part, parts, follow, acceptLoss })) {
       changes.push(...page.changes.map((c) => ({ ...c, event: c.ops[1]?.append.event, counters: Object.keys(c.record?.counters ?? {}).length })));
       cursor = page.cursor;
       if (follow && changes.length > 0) break;

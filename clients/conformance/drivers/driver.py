@@ -69,7 +69,7 @@ def changes(command):
     shown, options = [], {name: command[name] for name in ("start", "part", "parts", "follow")}
     if ":" in options["start"]:
         options["start"] = datetime.fromisoformat(options["start"].replace("Z", "+00:00"))
-    for page in client.changes(command["cursor"], prefix=command["key"], **options):
+    for page in client.changes(command["cursor"], prefix=command["key"], accept_loss=command.get("acceptLoss", False), **options):
         for c in page.changes:
             more = {"client": c.client, "seq": str(c.seq), "event": c.ops[1]["append"]["event"]} if c.ops else {"counters": len(c.record.counters)}
             shown.append({"kind": c.kind, "key": c.key, "position": str(c.position), "results": list(map(str, c.results))} | more)
