@@ -39,11 +39,13 @@ type Config struct {
 	// MaxInFlight bounds the requests that are sent and unanswered. The default is 256.
 	// A connection takes at most 4,000, and the client sends fewer to a node that says that it is behind. Unless it is 1, requests to shards
 	// without an owner, and those that get RESTORING, QUEUE_FULL or LOCKED, take turns at a part of it,
-	// and count towards MaxQueued meanwhile.
+	// and count towards MaxQueued meanwhile. From 3 on, the writes to one shard take at most
+	// seven eighths of it, and half once that shard's answers are late.
 	MaxInFlight int
 
 	// MaxQueued bounds the requests that wait behind those. One more is
-	// refused with ErrQueueFull. The default is 4096.
+	// refused with ErrQueueFull. The default is 4096. What waits for a slow shard does not count against
+	// requests to other shards, so the client may hold up to twice MaxInFlight and MaxQueued together.
 	MaxQueued int
 
 	// TLS, if set, secures every connection. An "https://" address sets it with the system's roots, so it is

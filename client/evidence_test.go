@@ -56,7 +56,7 @@ const noticeGap = 500 * time.Millisecond
 
 // waitInQueue issues writes that a node keeps waiting, with notices that they wait their turn. It serves one in each period.
 func waitInQueue(t *testing.T, f *fakeCluster, count int, period time.Duration) (writes []*future) {
-	c := f.dial(Config{MaxInFlight: count})
+	c := f.dial(Config{MaxInFlight: count + count/4}) // One shard does not get all places.
 	f.fail(1, killed, time.Hour)
 	for i := range count {
 		writes = append(writes, issue(t.Context(), c, keyOn(1), fmt.Sprint(i)))

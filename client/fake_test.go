@@ -67,6 +67,8 @@ type fakeCluster struct {
 	latest   map[fakeLane]uint64
 	events   map[string][]string
 	waiting  []*fakeCall
+	// lateBy, if set, is for how long an owner keeps a request before it decides.
+	lateBy func(*api.Request) time.Duration
 	// answer, if it returns a response, replaces the node's own.
 	answer func(*fakeNode, *api.Request) *api.Response
 }

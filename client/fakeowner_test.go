@@ -52,6 +52,9 @@ func (f *fakeCluster) take(c *fakeCall) {
 		f.later(fakeHold, func() {})
 		f.later(fakeDetour, func() {})
 		f.later(fakePark, func() {})
+		if f.lateBy != nil {
+			f.later(f.lateBy(r), func() {})
+		}
 	}
 }
 
@@ -103,6 +106,8 @@ func (f *fakeCluster) serve(c *fakeCall) bool {
 			return false
 		}
 		response = refusal(api.Cause_NO_OWNER)
+	case f.lateBy != nil && waited < f.lateBy(r):
+		return false
 	case r.GetRecord() != nil || r.GetHistory() != nil:
 		response = f.read(r)
 	default:

@@ -23,6 +23,7 @@
 //	pace, probe when to ping, and when to give up     probe.go
 //	budget      how many resends                      retry.go
 //	window      how many calls in flight              window.go
+//	share       how many of them for one shard        share.go
 //	bench       calls whose refusals will last        sideline.go
 //	throttle    how many to a node that is behind     throttle.go
 //
@@ -35,7 +36,7 @@
 //	benched  until its turn among the calls whose refusals will last, or until its dead shard's scout is answered
 //	unpaid   until the budget has a resend for it
 //	stalled  until there is a connection, or a fresh sample of cluster time
-//	behind   until its predecessor in the lane is answered, or out on the same link
+//	behind   until its predecessor in the lane is answered, or out on the same link within the lane's share
 //	yielding until an earlier write that shares a shard with it, from another lane, is answered
 //	saving   until the host has saved its id
 //	nowhere  if its caller has given up, until a later write needs it

@@ -18,6 +18,9 @@ type lane struct {
 	first, last *Call
 	// wanted counts the writes that a caller waits for.
 	wanted int
+	// out counts the calls that are on a link, and held waits for there to be fewer (share.go).
+	out  int
+	held *Call
 	// stuck says that a write got a refusal that is likely to last, and none has had a final answer since.
 	stuck bool
 }
@@ -140,6 +143,9 @@ func (ls *lanes) leave(w *Call) {
 	l := w.lane
 	if w.isWrite() && w.state != abandoned {
 		l.wanted--
+	}
+	if l.held == w {
+		l.held = nil
 	}
 	if w.earlier != nil {
 		w.earlier.later = w.later

@@ -102,7 +102,7 @@ func (s *Session) Submit(now time.Duration, w *Call) error {
 		s.start(w)
 	case w.Kind == Turn:
 		s.calls.move(w, queued)
-	case s.calls.lists[queued].size+max(s.calls.inFlight()-s.config.MaxInFlight, 0) >= s.config.MaxQueued+s.window.withheld(s.now):
+	case !s.hasRoom(w):
 		return ErrQueueFull
 	case w.Kind == Retry && s.cluster.shards != 0:
 		// Those that have the places may all be waiting for this one. So it waits in its lane, where it is in order.
@@ -155,9 +155,8 @@ func (s *Session) start(w *Call) {
 		w.shard = api.ShardOf(w.Request.Key(), s.cluster.shards)
 	}
 	if w.hasLane() {
-		if s.enterOrder(w); w.lane.stuck {
-			s.calls.putOnBench(w)
-		}
+		s.enterOrder(w)
+		s.seat(w)
 	} else {
 		s.calls.benchIfDead(w)
 	}
@@ -199,6 +198,7 @@ func (s *Session) forget(w *Call, recorded bool) {
 		s.drop(w.earlier)
 	}
 	next := w.later
+	s.releaseHeld(w.lane)
 	s.drop(w)
 	switch {
 	case next == nil:

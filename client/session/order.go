@@ -175,7 +175,7 @@ func (s *Session) yields(w *Call) bool {
 		}
 		s.sendAt(p, s.now)
 	}
-	if w.yieldsTo.stuck() {
+	if s.standAside(w); w.yieldsTo.stuck() {
 		s.sideline(w)
 	}
 	return true

@@ -29,6 +29,9 @@ func (s *Session) detach(w *Call) {
 	switch {
 	case w.link != nil:
 		w.link.out.remove(w)
+		if w.lane != nil {
+			w.lane.out--
+		}
 		if !w.takesPlace() {
 			w.link.placeless--
 		}
@@ -79,7 +82,7 @@ func (s *Session) send(w *Call) bool {
 		s.takeTurn(w)
 		return false
 	}
-	if !s.isNext(w) || s.yields(w) {
+	if !s.isNext(w) || s.yields(w) || s.exceedsShare(w) {
 		s.calls.bench.freePlace(w)
 		return false
 	}
@@ -184,6 +187,9 @@ func (s *Session) transmit(w *Call, link *Link) {
 	w.Request.Tag = w.tag()
 	w.link, w.sentAt = link, s.now
 	link.out.push(w)
+	if w.lane != nil {
+		w.lane.out++
+	}
 	if !w.takesPlace() {
 		link.placeless++
 	}

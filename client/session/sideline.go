@@ -4,6 +4,7 @@ import "time"
 
 // bench has the calls that wait for a shard without an owner, or for the end of RESTORING, QUEUE_FULL or LOCKED.
 // That may take days, so they hold a place only while they are out, and take turns at a part of the places.
+// The writes that are beyond their lane's share, or wait for another lane, also hold a place only while they are out.
 type bench struct {
 	// active counts them, and out those that are on a link.
 	active, out int
