@@ -19,6 +19,7 @@ var asyncCases = []testCase{
 	{"async-past-the-window", window, asyncPastTheWindow},
 	{"async-outcomes", time.Hour, asyncOutcomes},
 	{"async-slow-shard", time.Hour, asyncSlowShard},
+	{"async-slow-shard-fills-the-queue", time.Hour, asyncSlowShardFillsTheQueue},
 	{"async-closed", time.Hour, asyncClosed},
 	{"async-killed", time.Hour, asyncKilled},
 	{"async-bounded", time.Hour, asyncBounded},
@@ -133,6 +134,23 @@ func asyncSlowShard(t *testing.T, r *rig) {
 	mended.Store(true)
 	requireApplied(t, d.waitAsync(len(events)), collected(len(events))...)
 	r.requireStored(parcel, events...)
+}
+
+// asyncSlowShardFillsTheQueue has a shard that is overloaded, and never stuck, take every id and every place in the queue.
+func asyncSlowShardFillsTheQueue(t *testing.T, r *rig) {
+	const queue = 10_000
+	d, other := r.start(nil), keyBeside(parcel)
+	requireApplied(t, d.waitAsync(d.writeAsync(other, collect("first")...)), collected(1)...)
+	held := holdBack(t, r, notNow)
+	for range queue {
+		d.writeAsync(parcel, add("count", 1))
+	}
+	held.awaitRefusals(1)
+	for n := 2; n <= 20; n++ {
+		requireApplied(t, d.waitAsync(d.writeAsync(other, collect("")...)), collected(n)...)
+	}
+	held.mended.Store(true)
+	requireApplied(t, d.waitAsync(1+queue), fmt.Sprint(queue))
 }
 
 // asyncClosed closes a client that has heard no answer. Another program ends each write by what it was told, and all apply once.

@@ -35,7 +35,7 @@ const verbs = {
   },
   write: ({ key, ops, ...rest }) => client.write(key, ops.map(opOf), { ...inTime(rest), ...othersOf(rest) }),
   async write_async({ key, ops, ...rest }) {
-    await client.room();
+    await client.room(key, othersOf(rest));
     return { number: started.push(client.writeAsync(key, ops.map(opOf), othersOf(rest))) };
   },
   wait_async: ({ number }) => started[number - 1],

@@ -3,6 +3,7 @@
 import logging
 import threading
 from concurrent.futures import Future
+from dataclasses import dataclass
 from queue import SimpleQueue
 from typing import Callable
 
@@ -38,9 +39,21 @@ class _Future(Future[Outcome]):
         super().add_done_callback(guarded)
 
 
+@dataclass
+class _Pool:
+    """The places that writes have ever taken, and freed."""
+
+    taken: int = 0
+    freed: int = 0
+
+    def is_full(self) -> bool:
+        return self.taken - self.freed >= _PLACES
+
+
 class _Promise(Put):
-    def __init__(self, write: Content) -> None:
+    def __init__(self, write: Content, pool: _Pool) -> None:
         super().__init__(write)
+        self.pool = pool
         self.places = 1 + write.size // _PLACE_BYTES
         self.state: Save | None = None
         self.ticket, self.future = Ticket(write.key, write.part_keys, lacks_id=True), _Future()
@@ -59,8 +72,10 @@ class Batcher(Dispatcher[_Promise]):
     def __init__(self, name: str, transport: Transport, writer: Writer) -> None:
         super().__init__(name, transport)
         self._writer, self._turns = writer, writer.turns
-        # It guards the places that writes have ever taken, and freed. Those that the machine has take `held`.
-        self._room, self._taken, self._freed, self._held = Monitor(), 0, 0, 0
+        # It guards the pools. The second is for the other shards, once a slow one has filled the first.
+        self._room, self._pool, self._spare = Monitor(), _Pool(), _Pool()
+        # The places of the writes that the machine has, and those among them that are of the second pool.
+        self._held = self._held_spare = 0
         # These wait for a plain write. They are older than all in `waiting`.
         self._behind: list[_Promise] = []
         self._unsettled: dict[int, _Promise] = {}
@@ -71,13 +86,15 @@ class Batcher(Dispatcher[_Promise]):
 
     def write(self, write: Content, *, wait: bool) -> Future[Outcome]:
         """The write has its place in the order before the call waits for room, so no later one can pass it."""
-        put = _Promise(write)
+        put = _Promise(write, self._pool)
+        if self._pool.is_full() and self._turns.avoids_slow_shard(put.ticket):
+            put.pool, put.ticket.passes = self._spare, True
         with self._room:
-            ahead, self._taken = self._taken, self._taken + put.places
+            ahead, put.pool.taken = put.pool.taken, put.pool.taken + put.places
         self._turns.join_batched(put.ticket, lambda: self.offer(put))
-        if wait and ahead - self._freed >= _PLACES:
+        if wait and ahead - put.pool.freed >= _PLACES:
             with self._room:
-                self._room.wait_until(lambda: ahead - self._freed < _PLACES, float("inf"))
+                self._room.wait_until(lambda: ahead - put.pool.freed < _PLACES, float("inf"))
         return put.future
 
     def stop(self) -> None:
@@ -108,10 +125,11 @@ class Batcher(Dispatcher[_Promise]):
             return wake_at
         self._turns.end_batched(put.ticket for put in settled)
         self._ended.put(settled)
-        freed = sum(put.places for put in settled)
-        self._held -= freed
+        self._held -= sum(put.places for put in settled)
+        self._held_spare -= sum(put.places for put in settled if put.ticket.passes)
         with self._room:
-            self._freed += freed
+            for put in settled:
+                put.pool.freed += put.places
             self._room.notify_all()
         return self._now if self._waiting else wake_at
 
@@ -123,8 +141,9 @@ class Batcher(Dispatcher[_Promise]):
         is_behind = self._writer.gate()
         while self._waiting and self._held < _PLACES and not self._must_wait(machine, self._waiting[0]):
             self._take(machine, self._waiting.popleft(), is_behind)
-        # A dead shard's writes may hold all places, and must not keep a plain call to another waiting.
-        if self._held >= _PLACES and (awaited := self._turns.awaited(put.ticket for put in reversed(self._waiting))):
+        # A slow shard's writes may hold all places, and must not keep a call to another waiting.
+        some_pass = self._held_spare < min(self._spare.taken - self._spare.freed, _PLACES)
+        if self._held >= _PLACES and (awaited := self._turns.awaited((put.ticket for put in reversed(self._waiting)), some_pass)):
             for _ in range(len(self._waiting)):
                 if (put := self._waiting.popleft()).ticket in awaited:
                     self._take(machine, put, is_behind)
@@ -138,6 +157,7 @@ class Batcher(Dispatcher[_Promise]):
         self._last += 1
         self._unsettled[self._last] = put
         self._held += put.places
+        self._held_spare += put.places if put.ticket.passes else 0
         machine.put(self._now, self._last, put.write.key, put.write.part_keys, put.write.size)
 
     def _refuse(self, puts: list[_Promise]) -> None:

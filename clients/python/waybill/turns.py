@@ -2,6 +2,7 @@
 
 import itertools
 import threading
+from collections import Counter
 from dataclasses import dataclass, field
 from functools import cached_property
 from typing import Callable, Iterable, TypeVar
@@ -13,6 +14,9 @@ from .transport import Transport
 
 T = TypeVar("T")
 
+# So many of the oldest asynchronous writes show which shard has filled their queue.
+_OLDEST = 16
+
 
 @dataclass(eq=False)
 class Ticket:
@@ -23,6 +27,8 @@ class Ticket:
     number: int = 0
     # It is that of a new write, which has no id yet.
     lacks_id: bool = False
+    # It is that of an asynchronous write which passes a full queue.
+    passes: bool = False
     dropped: bool = False
 
     @cached_property
@@ -77,16 +83,25 @@ class Turns:
     def line(self) -> list[Place]:
         return [place for place in self._line if place.running.locked()]
 
-    def awaited(self, tickets: Iterable[Ticket]) -> set[Ticket]:
-        """Returns those that a later plain call must wait for, itself or through others. The tickets come newest first."""
+    def awaited(self, tickets: Iterable[Ticket], some_pass: bool) -> set[Ticket]:
+        """Returns those that pass a full queue, and those that one of them or a plain call waits for. The tickets come newest first."""
         shards, awaited = self._transport.shards, set()
         lasts = {shard: place.number for place in self.line() for shard in place.shards(shards)}
-        for ticket in tickets if lasts else ():
+        for ticket in tickets if lasts or some_pass else ():
             its = ticket.shards(shards)
-            if any(ticket.number < lasts.get(shard, 0) for shard in its):
+            if ticket.passes or any(ticket.number < lasts.get(shard, 0) for shard in its):
                 awaited.add(ticket)
                 lasts |= {shard: max(lasts.get(shard, 0), ticket.number) for shard in its}
         return awaited
+
+    def avoids_slow_shard(self, ticket: Ticket) -> bool:
+        """Whether most of the oldest asynchronous writes wait for one shard, and the ticket's write would not."""
+        with self._monitor:
+            oldest = list(itertools.islice(self._batched, _OLDEST))
+        shards = self._transport.shards
+        counts = Counter(shard for other in oldest for shard in other.shards(shards))
+        slow = {shard for shard, count in counts.items() if 2 * count > len(oldest)}
+        return bool(slow) and slow.isdisjoint(ticket.shards(shards))
 
     def join_batched(self, ticket: Ticket, offer: Callable[[], None]) -> None:
         """The offer comes first, so that a signal's handler can leave no ticket that never ends."""

@@ -6,7 +6,7 @@ import { hasID, noState, type State } from "./machine/messages.js";
 import { partKeysOf, type Content } from "./ops.js";
 import { idOf, notSent, resultOf, type Outcome } from "./outcomes.js";
 import type { Transport } from "./transport.js";
-import type { Ticket } from "./turns.js";
+import type { Records, Ticket } from "./turns.js";
 import type { Writer } from "./writer.js";
 
 // A write takes one place, and one more for each so many bytes. As many places again are for those who found room together.
@@ -17,7 +17,15 @@ const closed = "the client is closed";
 /** A wait for a plain write is trouble after so many microseconds. */
 const patience = 10_000_000;
 
+class Pool {
+  taken = 0;
+  /** What the last to ask for room was given, and what wakes the first who waits for it. */
+  room = Promise.resolve();
+  roomIsFree?: () => void;
+}
+
 interface AsyncPut extends Put {
+  pool: Pool;
   ticket: Ticket;
   state: State;
   resolve: (outcome: Outcome) => void;
@@ -31,11 +39,9 @@ export class AsyncWriter extends Dispatcher<AsyncPut> {
   readonly #writer: Writer;
   /** These wait for a plain write. They are older than all in `waiting`. */
   readonly #behind: AsyncPut[] = [];
-  /** What the last to ask for room was given, and what wakes the first who waits for it. */
-  #room = Promise.resolve();
-  #roomIsFree?: () => void;
+  /** The second is for the other shards, once a slow one has filled the first. */
+  readonly #pools = [new Pool(), new Pool()];
   #last = 0;
-  #taken = 0;
 
   constructor(name: string, transport: Transport, writer: Writer) {
     super(name, transport);
@@ -49,22 +55,28 @@ export class AsyncWriter extends Dispatcher<AsyncPut> {
     if (this.closed) {
       return Promise.resolve(notSent(closed));
     }
-    const size = sizeOf(write);
-    if (this.#taken + placesOf(size) > maxPlaces) {
+    const [size, pool] = [sizeOf(write), this.#poolFor(write)];
+    if (pool.taken + placesOf(size) > maxPlaces) {
       throw new QueueFull("too many writes wait for their outcomes: await room() before each");
     }
-    this.#taken += placesOf(size);
+    pool.taken += placesOf(size);
     this.poke();
     let resolve!: AsyncPut["resolve"];
     const outcome = new Promise<Outcome>((given) => (resolve = given));
-    this.waiting.push({ write, size, since: Infinity, ticket: this.#writer.turns.joinBatched(write, outcome), state: noState, resolve });
+    this.waiting.push({ write, size, pool, since: Infinity, ticket: this.#writer.turns.joinBatched(write, outcome), state: noState, resolve });
     return outcome;
   }
 
   /** Callers get room one by one, so that each makes its write before the next but a few are let in. */
-  room(): Promise<void> {
-    const free = () => (this.closed || this.#taken < places ? undefined : new Promise<void>((resolve) => (this.#roomIsFree = resolve)));
-    return (this.#room = this.#room.then(free));
+  room(records?: Records): Promise<void> {
+    const pool = this.#poolFor(records);
+    const free = () => (this.closed || pool.taken < places ? undefined : new Promise<void>((resolve) => (pool.roomIsFree = resolve)));
+    return (pool.room = pool.room.then(free));
+  }
+
+  #poolFor(records?: Records): Pool {
+    const [pool, spare] = this.#pools;
+    return records && pool.taken >= places && this.#writer.turns.avoidsSlowShard(records) ? spare : pool;
   }
 
   wake(): void {
@@ -79,7 +91,7 @@ export class AsyncWriter extends Dispatcher<AsyncPut> {
       resolve(hasID(state) ? { outcome: "UNKNOWN", id: idOf(write.key, state), cause: "TIMED_OUT", reason: closed } : notSent(closed));
     }
     this.#unsettled.clear();
-    this.#roomIsFree?.();
+    this.#pools.forEach((pool) => pool.roomIsFree?.());
   }
 
   protected hasWrites(): boolean {
@@ -106,7 +118,7 @@ export class AsyncWriter extends Dispatcher<AsyncPut> {
       if (result) {
         this.#unsettled.delete(number);
         this.#writer.turns.endBatched(put.ticket);
-        this.#taken -= placesOf(size);
+        put.pool.taken -= placesOf(size);
         put.resolve(resultOf(put.write, state, result));
       }
     }
@@ -117,9 +129,7 @@ export class AsyncWriter extends Dispatcher<AsyncPut> {
         void this.call(machine, call, "items" in call ? call.items.map((item) => this.#unsettled.get(item.number)!.write) : []);
       }
     }
-    if (this.#taken < places) {
-      this.#roomIsFree?.();
-    }
+    this.#pools.filter((pool) => pool.taken < places).forEach((pool) => pool.roomIsFree?.());
     this.noteTrouble(now, out);
     if (now - (this.#behind[0]?.since ?? now) > patience) {
       this.trouble ??= new Unavailable("WAITING", "an earlier plain write to the shard has no outcome yet");

@@ -88,9 +88,12 @@ export class Client {
     return this.#async.write(content(key, ops, options));
   }
 
-  /** Returns once fewer than 10,000 asynchronous writes wait, with one more counted for each 4 KiB. At twice as many, writeAsync throws QueueFull. */
-  room(): Promise<void> {
-    return this.#async.room();
+  /**
+   * Returns once fewer than 10,000 asynchronous writes wait, with one more counted for each 4 KiB. At twice as many, writeAsync throws QueueFull.
+   * If one slow shard has most of those, the other shards have as many again. Give the next write's key and parts to wait only for its own room.
+   */
+  room(key?: string, options: OtherRecords = {}): Promise<void> {
+    return this.#async.room(key === undefined ? undefined : { key, with: options.parts?.slice() });
   }
 
   /** Returns an id to save, and then give to retry. It ages from now on, so this waits while offline. */

@@ -6,6 +6,9 @@ import type { Content } from "./ops.js";
 import { until, withAny } from "./signals.js";
 import type { Transport } from "./transport.js";
 
+/** So many of the oldest asynchronous writes show which shard has filled their queue. */
+const oldest = 16;
+
 /** The records that a call changes. */
 export type Records = Pick<Content, "key" | "with">;
 
@@ -126,6 +129,20 @@ export class Turns {
     ticket.lacksID = true;
     this.#batched.set(ticket, outcome);
     return ticket;
+  }
+
+  /** Whether most of the oldest asynchronous writes wait for one shard, and a write to these records would not. */
+  avoidsSlowShard(records: Records): boolean {
+    const [{ shards }, counts] = [this.transport, new Map<bigint, number>()];
+    let seen = 0;
+    for (const ticket of this.#batched.keys()) {
+      new Set(ticket.shards(shards)).forEach((shard) => counts.set(shard, (counts.get(shard) ?? 0) + 1));
+      if (++seen === oldest) {
+        break;
+      }
+    }
+    const slow = [...counts].filter(([, count]) => 2 * count > seen).map(([shard]) => shard);
+    return slow.length > 0 && !new Ticket(records, 0).shards(shards).some((shard) => slow.includes(shard));
   }
 
   endBatched(ticket: Ticket): void {

@@ -24,8 +24,8 @@ final class AsyncWriter extends Dispatcher<AsyncWriter.Put> {
     private static final long PATIENCE = 10_000_000;
 
     private final Writer writer;
-    /** The places that writes have ever taken, and freed. The monitor is notified of the second. */
-    private final AtomicLong taken = new AtomicLong(), freed = new AtomicLong();
+    /** The second is for the other shards, once a slow one has filled the first. The monitor is notified of what they free. */
+    private final Pool pool = new Pool(), spare = new Pool();
     private final Monitor room = new Monitor();
     /** These wait for a plain write. They are older than all in {@code waiting}. */
     private final List<Put> behind = new ArrayList<>();
@@ -36,9 +36,15 @@ final class AsyncWriter extends Dispatcher<AsyncWriter.Put> {
     private final Map<Long, Put> unsettled = new LinkedHashMap<>();
     private long last;
 
+    /** The places that writes have ever taken, and freed. */
+    private static final class Pool {
+        final AtomicLong taken = new AtomicLong(), freed = new AtomicLong();
+    }
+
     static final class Put extends Dispatcher.Put {
         private final CompletableFuture<Outcome> future = new CompletableFuture<>();
         private final Ticket ticket;
+        private Pool pool;
         private Queued state = new Queued();
 
         Put(Write write) {
@@ -65,9 +71,11 @@ final class AsyncWriter extends Dispatcher<AsyncWriter.Put> {
             return CompletableFuture.completedFuture(Outcome.notSent("the thread was interrupted"));
         }
         Put put = new Put(write);
-        long end = taken.addAndGet(put.places());
+        boolean isFull = pool.taken.get() + put.places() - pool.freed.get() > PLACES;
+        put.pool = isFull && writer.turns.avoidsSlowShard(put.ticket) ? spare : pool;
+        long end = put.pool.taken.addAndGet(put.places());
         if (writer.turns.joinBatched(put.ticket, () -> offer(put))) {
-            room.await(() -> end - freed.get() <= PLACES, Monitor.NEVER);
+            room.await(() -> end - put.pool.freed.get() <= PLACES, Monitor.NEVER);
         } else {
             put.future.complete(closedOutcome(put));
         }
@@ -154,7 +162,7 @@ final class AsyncWriter extends Dispatcher<AsyncWriter.Put> {
             return;
         }
         for (Put put : puts) {
-            freed.addAndGet(put.places());
+            put.pool.freed.addAndGet(put.places());
             writer.turns.endBatched(put.ticket);
         }
         room.change(() -> { });

@@ -46,6 +46,7 @@ public final class Client implements Closeable {
     /**
      * Starts a write, and batches it with whatever else has gathered. Writes to a shard apply in the order of the calls,
      * with those of {@link #write}. It waits while 10,000 have no outcome, or fewer large ones. It needs Android 7.
+     * If one slow shard has most of those, the other shards have as many again.
      * An interrupt ends that wait, and the write goes on. On a thread that is interrupted already, the write is not sent.
      *
      * <p>There is no time-out: the write is retried until it has a final answer, or the client is closed. Cancelling the future

@@ -5,6 +5,7 @@ import com.parcelwise.waybill.internal.KeyHash;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -12,6 +13,8 @@ import java.util.Set;
 /** Calls take turns, first come, first served. Only those of a shard that is stuck let other shards' pass. */
 final class Turns {
     private static final int TICK = 1000;
+    /** So many of the oldest asynchronous writes show which shard has filled their queue. */
+    private static final int OLDEST = 16;
 
     /** The sender of the asynchronous writes sets these: what has it look at the line again, and whether some of them are in trouble. */
     volatile Runnable wakeBatches = () -> { };
@@ -85,6 +88,25 @@ final class Turns {
             ticket.lacksId = true;
             return offer.holds() && batched.add(ticket);
         }
+    }
+
+    /** Whether most of the oldest asynchronous writes wait for one shard, and the ticket's write would not. */
+    boolean avoidsSlowShard(Ticket ticket) {
+        long shards = transport.shards;
+        List<Long> changed = new ArrayList<>();
+        int count = 0;
+        synchronized (monitor) {
+            for (Iterator<Ticket> oldest = batched.iterator(); count < OLDEST && oldest.hasNext(); count++) {
+                changed.addAll(new HashSet<>(oldest.next().shards(shards)));
+            }
+        }
+        Set<Long> slow = new HashSet<>();
+        for (Long shard : changed) {
+            if (2 * Collections.frequency(changed, shard) > count) {
+                slow.add(shard);
+            }
+        }
+        return !slow.isEmpty() && Collections.disjoint(slow, ticket.shards(shards));
     }
 
     void endBatched(Ticket ticket) {
