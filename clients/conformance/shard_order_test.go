@@ -2,6 +2,7 @@ package conformance
 
 import (
 	"fmt"
+	"strconv"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -90,6 +91,9 @@ func unknownKeepsShardOrder(later string) func(*testing.T, *rig) {
 var reissueCases = []testCase{
 	{"shard-order-reissued-then-plain", time.Hour, reissuedKeepsShardOrder},
 	{"plain-order-across-shards", time.Hour, plainWritesInOrder},
+	{"plain-time-reaches-async", 15 * time.Minute, timeReaches("write", "write_async")},
+	{"async-time-reaches-plain", 15 * time.Minute, timeReaches("write_async", "write")},
+	{"damaged-lineage", time.Hour, damagedLineage},
 	{"stuck-write-beside-a-silent-node", time.Hour, stuckWriteShunsASilentNode("write")},
 	{"stuck-batch-beside-a-silent-node", time.Hour, stuckWriteShunsASilentNode("write_async")},
 }
@@ -131,4 +135,40 @@ func plainWritesInOrder(t *testing.T, r *rig) {
 	requireApplied(t, second(), collected(1)...)
 	r.requireStored(parcel, "first")
 	requireApplied(t, first(), collected(1)...)
+}
+
+// timeReaches has only one write's answer tell a time that is ahead. A backup keeps the order only if the next id, of the other kind, is above it.
+func timeReaches(earlier, later string) func(*testing.T, *rig) {
+	return func(t *testing.T, r *rig) {
+		const ahead = 20 * time.Second
+		d := r.start(nil)
+		seqOf := func(verb, key string) uint64 {
+			got := d.beginAny(verb, key, "")()
+			requireOutcome(t, got, "APPLIED", "")
+			seq, err := strconv.ParseUint(got.ID.Seq, 10, 64)
+			require.NoError(t, err)
+			return seq
+		}
+		seqOf(later, keyBeside(parcel))
+		r.network.decideFates(func(i item) fate {
+			if i.Key == parcel {
+				r.network.ahead.Store(uint64(ahead.Microseconds()))
+			}
+			return fate{}
+		})
+		first := seqOf(earlier, parcel)
+		r.network.ahead.Store(0)
+		require.Greater(t, seqOf(later, keyBeside(parcel)), first+uint64((ahead-time.Second).Microseconds()))
+	}
+}
+
+// damagedLineage retries an id that no node takes, and so none cancels. Later writes to its shard must go on.
+func damagedLineage(t *testing.T, r *rig) {
+	id := leaveUnknown(t, r, leaving, "saved")
+	id.Lineage = "None"
+	for n, verb := range []string{"write", "write_async"} {
+		d := r.start(nil)
+		require.Equal(t, "UNKNOWN", d.do("retry", object{"id": id, "ops": collect("saved")}).Outcome)
+		requireApplied(t, d.beginAny(verb, parcel, "later")(), collected(n+1)...)
+	}
 }

@@ -33,14 +33,17 @@ class ClusterClock:
         self._window = window or self._window
         told, told_after, _ = self._sample
         if now > told or now and asked >= told_after:
-            max_leap = 1e6 * (5 + self._window / 30)
-            if not 0 < self._highest - now < max_leap:
-                self._highest = now
+            self.stay_above(now)
             self._sample, self.lineage = (now, asked, uptime()), lineage or self.lineage
 
     def stay_above(self, now: int) -> None:
-        """Takes a time that was told to a batch, so that no later id is earlier."""
-        self._highest = max(self._highest, now)
+        """Takes a time that any call was told, so that no later id is earlier."""
+        max_leap = 1e6 * (5 + self._window / 30)
+        if now and not 0 < self._highest - now < max_leap:
+            self._highest = now
+
+    def highest(self) -> int:
+        return self._highest
 
     def age(self) -> float:
         # Counted from the request, as its answer may have lain in the socket while the device slept.

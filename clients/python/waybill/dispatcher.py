@@ -61,6 +61,7 @@ class Dispatcher(ABC, Generic[P]):
 
     def __init__(self, name: str, transport: Transport) -> None:
         self._name, self._token, self._courier = name, transport.token, Courier(transport)
+        self._clock = transport.clock
         # These are in C, so a handler may use them in the midst of another use.
         self._offered: SimpleQueue[P] = SimpleQueue()
         self._news: SimpleQueue[_Answered | None] = SimpleQueue()
@@ -159,6 +160,8 @@ class Dispatcher(ABC, Generic[P]):
     def _gather(self) -> None:
         self._waiting += self._take_offered()
         self._now = max(self._now, micros())
+        if self._machine:  # A backup keeps the order only if no id is earlier than a time that a plain call was told.
+            self._machine.raise_high(self._clock.highest())
 
     def _take_news(self, wake_at: int) -> None:
         news = []

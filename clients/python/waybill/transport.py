@@ -140,8 +140,7 @@ class Transport:
             self._link.look_around(visit, self.token.value)
         elif failed or refused or response.crowded:
             self._link.leave(visit)
-        else:
-            self.clock.stay_above(response.now)
+        self.clock.stay_above(0 if refused else response.now)
         return response
 
     def read(self, path: str, query: dict[str, Any], patience: Patience, *, post: bool = False) -> dict[str, Any] | None:

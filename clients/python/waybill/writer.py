@@ -165,7 +165,7 @@ class Writer:
             settle.cancel(self._transport, id, patience)
             self._doubts.pop(id, None)
         except Unavailable as error:
-            if error.cause != "FORBIDDEN":
+            if error.cause not in ("FORBIDDEN", "MALFORMED"):  # No later try would fare better.
                 raise
             doubt.overtaken = True
 

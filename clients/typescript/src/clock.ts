@@ -34,11 +34,20 @@ export class ClusterClock {
   hear(now: bigint, asked: number, window = 0, lineage = ""): void {
     this.#window = window || this.#window;
     if (now > this.#now || (now > 0n && asked >= this.#asked)) {
-      const [behind, maxLeap] = [Number(this.#highest - now), 1e6 * (5 + this.#window / 30)];
-      this.#highest = behind > 0 && behind < maxLeap ? this.#highest : now;
+      this.stayAbove(now);
       this.lineage = lineage || this.lineage;
       [this.#now, this.#asked, this.#heard] = [now, asked, performance.now()];
     }
+  }
+
+  /** Takes a time that was told to any call, so that no later id is earlier. */
+  stayAbove(now: bigint): void {
+    const [behind, maxLeap] = [Number(this.#highest - now), 1e6 * (5 + this.#window / 30)];
+    this.#highest = now === 0n || (behind > 0 && behind < maxLeap) ? this.#highest : now;
+  }
+
+  highest(): bigint {
+    return this.#highest;
   }
 
   /** Counted from the request, as its answer may have lain in the socket while the device slept. */

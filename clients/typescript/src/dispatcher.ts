@@ -82,13 +82,15 @@ export abstract class Dispatcher<P extends Put> {
     }
   }
 
-  /** Returns the machine, which then knows the present token. */
-  protected withToken(machine: Machine): Machine {
+  /** Returns the machine, which then knows the present token, and the highest time that any call was told. */
+  protected upToDate(machine: Machine): Machine {
     const { token } = this.transport;
     if (this.#token !== token.value) {
       this.#token = token.value;
       machine.token(...token.times());
     }
+    // A backup keeps the order only if no id is earlier than that.
+    machine.raiseHigh(Number(this.transport.clock.highest()));
     return machine;
   }
 

@@ -116,6 +116,7 @@ export class Transport {
     } else if (this.#noteCrowding(response) || failed || refused) {
       this.#link.leave(visit);
     }
+    this.clock.stayAbove(refused ? 0n : nowOf(response));
     return response;
   }
 

@@ -182,7 +182,7 @@ export class Writer {
       await settle.cancel(this.#transport, doubt.id, patience);
       this.#doubts.delete(name);
     } catch (error) {
-      if (!(error instanceof Unavailable && error.cause === "FORBIDDEN")) {
+      if (!(error instanceof Unavailable && ["FORBIDDEN", "MALFORMED"].includes(String(error.cause)))) { // No later try would fare better.
         throw error;
       }
       doubt.overtaken = true;

@@ -18,13 +18,22 @@ final class ClusterClock {
         long now = answer.now;
         window = answer.window != 0 ? answer.window : window;
         if (now > this.now || now != 0 && asked.uptime >= this.asked.uptime) {
-            long behind = highest - now, maxLeap = 5_000_000 + 1_000_000 * window / 30;
-            highest = behind > 0 && behind < maxLeap ? highest : now;
+            stayAbove(now);
             this.now = now;
             this.asked = asked;
             heard = Moment.uptime();
             lineage = answer.lineage.isEmpty() ? lineage : answer.lineage;
         }
+    }
+
+    /** Takes a time that was told to any call, so that no later id is earlier. */
+    synchronized void stayAbove(long told) {
+        long behind = highest - told, maxLeap = 5_000_000 + 1_000_000 * window / 30;
+        highest = told == 0 || behind > 0 && behind < maxLeap ? highest : told;
+    }
+
+    synchronized long highest() {
+        return highest;
     }
 
     /** The one that was last told with the time. */

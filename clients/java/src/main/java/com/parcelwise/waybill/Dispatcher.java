@@ -191,6 +191,9 @@ abstract class Dispatcher<P extends Dispatcher.Put> {
             news.run();
         }
         noteToken();
+        if (machine != null) { // A backup keeps the order only if no id is earlier than a time that a plain call was told.
+            machine.stayAbove(transport.clock.highest());
+        }
     }
 
     private void noteToken() {

@@ -174,6 +174,7 @@ final class Transport {
         } else if (!path.startsWith("/v1/time")) {
             token.noteTaken();
         }
+        clock.stayAbove(refused ? 0 : response.now);
         return response;
     }
 

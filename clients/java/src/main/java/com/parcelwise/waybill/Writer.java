@@ -210,7 +210,7 @@ final class Writer {
             Settle.cancel(transport, doubt.id, null, patience);
             doubts.remove(doubt.id);
         } catch (Unavailable e) {
-            if (!e.code.equals("FORBIDDEN")) {
+            if (!e.code.equals("FORBIDDEN") && !e.code.equals("MALFORMED")) { // No later try would fare better.
                 throw e;
             }
             doubt.overtaken = true;
