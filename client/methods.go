@@ -103,6 +103,7 @@ func (c *Client) RetryAsync(ctx context.Context, write SavedWrite, done func(Rec
 //
 // That also shuts out the earlier writes of the same client to the same shard
 // that have not arrived. Cancel first waits for those that are open calls here.
+// If the token does not cover the key, the receipt has no results.
 func (c *Client) Cancel(ctx context.Context, id ID) (Receipt, error) {
 	return c.awaitReceipt(ctx, newRequest(session.Cancel, SavedWrite{ID: id}))
 }

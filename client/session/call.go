@@ -93,7 +93,9 @@ func (w *Call) Init(kind Kind, client string, seq, after uint64, key string, ops
 func (w *Call) askAs(kind Kind) {
 	switch kind {
 	case Cancel:
-		w.Request.Request = &api.Request_Cancel{Cancel: w.id()}
+		id := w.id()
+		id.FateSuffices = true // Otherwise nothing could settle a write to a key that the token does not cover.
+		w.Request.Request = &api.Request_Cancel{Cancel: id}
 	case Outcome:
 		w.Request.Request = &api.Request_Outcome{Outcome: w.id()}
 	default:

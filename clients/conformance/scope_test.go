@@ -16,6 +16,7 @@ import (
 // scopeCases are for tokens that are limited to prefixes and operations.
 var scopeCases = []testCase{
 	{"narrow-token", time.Hour, narrowToken},
+	{"narrow-token-answer-lost", time.Hour, narrowTokenAnswerLost},
 	{"outbox-token-narrows", time.Hour, outboxTokenNarrows},
 	{"outbox-many-refused", time.Hour, outboxManyRefused},
 	{"outbox-narrow-and-renamed", time.Hour, outboxNarrowAndRenamed},
@@ -55,6 +56,17 @@ func narrowToken(t *testing.T, r *rig) {
 	requireForbidden(t, d.write(parcel, move("state", "", "lost")))
 	requireApplied(t, d.write(parcel, collect("1")...), collected(1)...)
 	r.requireStored(depot())
+}
+
+// narrowTokenAnswerLost has a write that is out of scope go twice. The write itself, or else a cancel, must settle it.
+func narrowTokenAnswerLost(t *testing.T, r *rig) {
+	d := r.start(object{"token": r.issueNarrow(device)})
+	r.network.trap(leaving, func() {})
+	if got := d.write(depot(), collect("stolen")...); got.Outcome == "UNKNOWN" {
+		requireOutcome(t, d.do("cancel", object{"id": got.ID}), "NOT_APPLIED", "CANCELLED")
+	} else {
+		requireForbidden(t, got)
+	}
 }
 
 // outboxTokenNarrows has a write apply, unheard, under a wide token. The next token covers neither that nor the one behind it.
