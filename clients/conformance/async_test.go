@@ -146,9 +146,12 @@ func asyncSlowShardFillsTheQueue(t *testing.T, r *rig) {
 		d.writeAsync(parcel, add("count", 1))
 	}
 	held.awaitRefusals(1)
-	for n := 2; n <= 20; n++ {
-		requireApplied(t, d.waitAsync(d.writeAsync(other, collect("")...)), collected(n)...)
+	r.network.setOnline(false) // So the calls must return without any outcome.
+	for range 19 {
+		d.writeAsync(other, collect("")...)
 	}
+	r.network.comeBack()
+	requireApplied(t, d.waitAsync(queue+20), collected(20)...)
 	held.mended.Store(true)
 	requireApplied(t, d.waitAsync(1+queue), fmt.Sprint(queue))
 }

@@ -70,7 +70,7 @@ func Run(device Device, shards int, seed uint64) error {
 		s.retryUnknown, s.retryUnknown, s.retryUnknown, s.harm, s.harm, s.pause, s.takeIDs, s.cancelUnknown, s.bridge,
 	}
 	// Each story leans to one of the steps that are dear, or to none.
-	steps = append(steps, [][]func(){nil, nil, {s.restart, s.restart, s.restart}, {s.flood, s.flood}}[seed%4]...)
+	steps = append(steps, [][]func(){nil, nil, {s.restart, s.restart, s.restart}, {s.flood}}[seed%4]...)
 	if s.harm(); seed%4 == 0 {
 		s.bridge()
 	}
@@ -203,14 +203,25 @@ func (s *story) bridge() {
 	s.pause()
 }
 
+// flood gives up a write, and then more than a library may keep whole. One to any of the first's records follows.
 func (s *story) flood() {
-	s.leaveUnknown()
-	key := s.keys[s.random.IntN(len(s.keys))]
+	s.drain()
+	for shard := range uint32(Shards) {
+		s.device.Harm(shard, WritesLost)
+	}
+	s.note("all shards lose writes")
+	first := s.newWrite(s.someRecords())
+	s.end(s.begin(Write, first, s.haste()))
+	key := []string{first.keys[0], s.keys[s.random.IntN(len(s.keys))]}[s.random.IntN(2)]
 	for range flood {
-		w := s.newWrite(1)
-		w.keys[0] = key
+		w := s.newWrite(0)
+		w.keys = []string{key}
 		s.end(s.begin(Write, w, 10*time.Millisecond))
 	}
+	s.harm()
+	w := s.newWrite(0)
+	w.keys = first.keys[len(first.keys)-1:]
+	s.begin(Write, w, Patience)
 }
 
 func (s *story) takeIDs() {
