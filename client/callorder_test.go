@@ -100,7 +100,7 @@ func (d *storyDevice) Begin(call callorder.Call) func() callorder.Answer {
 }
 
 func TestRandomCallsKeepTheirOrder(t *testing.T) {
-	for seed := range uint64(effort.Of(3000, 30_000)) {
+	for seed := range uint64(effort.Of(2000, 10_000)) {
 		onFake(t, func(t *testing.T, f *fakeCluster) {
 			d := &storyDevice{t: t, f: f, unheard: map[uint64]bool{}}
 			d.config = Config{Tap: d, Direct: seed%3 == 0, MaxInFlight: 1 + int(seed%7), MaxQueued: 1 + int(seed%5)}

@@ -14,7 +14,7 @@ import (
 // If the window closes meanwhile, as when the device sleeps, Write looks the
 // outcome up. So it returns ErrExpired only once outcomes are no longer kept, or after a forced recovery.
 //
-// If ctx ends before the write is sent, the later writes to its key end in ErrNotSent too.
+// If ctx ends before the write is sent, the later writes to any of its records end in ErrNotSent too.
 func (c *Client) Write(ctx context.Context, key string, ops ...Op) (Receipt, error) {
 	return c.awaitReceipt(ctx, newRequest(session.Write, SavedWrite{ID: ID{Key: key}, Ops: ops}))
 }
@@ -27,7 +27,7 @@ func (c *Client) Write(ctx context.Context, key string, ops ...Op) (Receipt, err
 // more asynchronous calls, but must not block. Callbacks run in any order, and
 // perhaps at once. A context that cannot end, such as context.Background, is cheapest.
 //
-// If ctx ends before the write is sent, the later writes to its key end in
+// If ctx ends before the write is sent, the later writes to any of its records end in
 // ErrNotSent too. Their callbacks run in issue order, so each may issue its write again.
 func (c *Client) WriteAsync(ctx context.Context, key string, ops []Op, done func(Receipt, error)) error {
 	return c.SaveAndWriteAsync(ctx, key, ops, nil, done)
@@ -81,9 +81,9 @@ func (c *Client) WriteWithAsync(ctx context.Context, key string, ops []Op, with 
 // Retry sends a saved write again under its own id, and returns its one true
 // outcome. After the window it looks that up, as Write does.
 //
-// Retry a client's saved writes in the order of their Seq, or all at once. A
-// write whose predecessor is missing ends in ErrUnknown, with cause WAITING:
-// retry or cancel the one that its After names.
+// Retry a client's saved writes in the order of their Seq. If none has parts, they
+// may also come all at once. A write whose predecessor is missing ends in
+// ErrUnknown, with cause WAITING: retry or cancel the one that its After names.
 func (c *Client) Retry(ctx context.Context, write SavedWrite) (Receipt, error) {
 	return c.awaitReceipt(ctx, newRequest(session.Retry, write))
 }
@@ -91,7 +91,7 @@ func (c *Client) Retry(ctx context.Context, write SavedWrite) (Receipt, error) {
 // RetryAsync is Retry without the wait, under the rules of WriteAsync.
 //
 // A program that restarts keeps its order by giving it each saved write, oldest first,
-// before any new one. A write is not sent while an earlier retry to its shard, of a
+// before any new one. A write is not sent while an earlier retry to any of its shards, of a
 // write that was made under the same Config.Name, has no final answer. That holds
 // after ctx has ended too, but not for a retry that was turned away with ErrQueueFull.
 func (c *Client) RetryAsync(ctx context.Context, write SavedWrite, done func(Receipt, error)) error {

@@ -70,7 +70,7 @@ A lock is a private record of hashes and numbers, with no client's text. A flag 
 ### A client's order
 
 An owner keeps a client's order only among the writes whose `key` is in its shard. A driver's hand-over could so pass that driver's own
-earlier collections. The libraries therefore add one rule (`client/session/crossing.go` in Go, and [the same in the others](outbox-parts.md)): **a write gets no id while an earlier
+earlier collections. The libraries therefore add one rule (`client/session/order.go` in Go, and [the same in the others](outbox-parts.md)): **a write gets no id while an earlier
 write without a final answer has another home and shares a shard with it.** A client with one write in flight needs nothing.
 
 The price is that one client's writes with parts mostly run in turn. A server that needs many at once should use many clients.

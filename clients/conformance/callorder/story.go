@@ -70,7 +70,7 @@ func Run(device Device, shards int, seed uint64) error {
 		s.retryUnknown, s.retryUnknown, s.retryUnknown, s.harm, s.harm, s.pause, s.takeIDs, s.cancelUnknown, s.bridge,
 	}
 	// Each story leans to one of the steps that are dear, or to none.
-	steps = append(steps, [][]func(){nil, nil, {s.restart, s.restart, s.restart}, {s.flood}}[seed%4]...)
+	steps = append(steps, [][]func(){nil, nil, {s.restart, s.resume, s.resume}, {s.flood}}[seed%4]...)
 	if s.harm(); seed%4 == 0 {
 		s.bridge()
 	}
@@ -203,15 +203,37 @@ func (s *story) bridge() {
 	s.pause()
 }
 
-// flood gives up a write, and then more than a library may keep whole. One to any of the first's records follows.
-func (s *story) flood() {
+// loseWrite begins afresh, with a write that is given up.
+func (s *story) loseWrite() *write {
 	s.drain()
 	for shard := range uint32(Shards) {
 		s.device.Harm(shard, WritesLost)
 	}
 	s.note("all shards lose writes")
-	first := s.newWrite(s.someRecords())
-	s.end(s.begin(Write, first, s.haste()))
+	w := s.newWrite(s.someRecords())
+	s.end(s.begin(Write, w, s.haste()))
+	return w
+}
+
+// follow makes a write to the last record of another.
+func (s *story) follow(first *write) {
+	w := s.newWrite(0)
+	w.keys = first.keys[len(first.keys)-1:]
+	s.begin(Write, w, Patience)
+}
+
+// resume restarts with a write that is unknown, and retries it again once a new one waits for it.
+func (s *story) resume() {
+	saved := s.loseWrite()
+	s.restart()
+	s.follow(saved)
+	s.retryUnknown()
+	s.harm()
+}
+
+// flood gives up more writes than a library may keep whole, and then follows the first.
+func (s *story) flood() {
+	first := s.loseWrite()
 	key := []string{first.keys[0], s.keys[s.random.IntN(len(s.keys))]}[s.random.IntN(2)]
 	for range flood {
 		w := s.newWrite(0)
@@ -219,9 +241,7 @@ func (s *story) flood() {
 		s.end(s.begin(Write, w, 10*time.Millisecond))
 	}
 	s.harm()
-	w := s.newWrite(0)
-	w.keys = first.keys[len(first.keys)-1:]
-	s.begin(Write, w, Patience)
+	s.follow(first)
 }
 
 func (s *story) takeIDs() {

@@ -1,0 +1,34 @@
+# One slow shard holds up no other
+
+**The problem.** A client set a shard aside only after a refusal that lasts, such as `NO_OWNER` after 4 s. A shard that answered late, or said `OVERLOADED`, kept its places.
+Its writes soon held all of them, and then the queue. So a fault of 2% of the load stopped a hub server altogether.
+
+## Go
+
+A request that is out cannot be called back, so some places must stay free beforehand. A lane may hold seven places for each that is free, and one for each once its oldest write is 0.5 s late.
+Alone, it so gets seven eighths of the window, or half. Several slow lanes leave less, but some, as long as they are fewer than the places. A slow lane always gets an equal share, so a busy client does not starve a distant shard.
+Further writes wait on the bench in their lane's order, and so does a write that waits for another lane. They fill the queue only for calls to their own shards, up to twice the client's bounds.
+
+| Weighed | Why not |
+|---|---|
+| Set a lane aside once it is late | A burst fills the window before anything is late. |
+| A fixed share for each shard | A client with one hot key would lose most of its window. |
+| Let other shards pass `MaxInFlight` | The bound is promised, and nodes rely on it in an overload. |
+| Keep a part of the queue free | A program may count on `MaxQueued` writes to one key. |
+
+A client that writes to one shard as fast as its window allows has an eighth fewer writes in flight, and half if a write takes over 0.5 s. A client with one or two places is left as it was.
+
+## Batchers and outboxes
+
+Their machine limits the ids that have no answer. Lanes in trouble now count for half of that limit at most, and lanes take turns at new ids, where the oldest writes used to go first.
+Another shard's write may still wait for one batch, which a node answers within a second.
+
+The queue of asynchronous writes has a second pool of 10,000 places. A write uses that if the first is full, most of the 16 oldest writes wait for one shard, and it does not change that shard.
+TypeScript's `room` takes the write's key for this.
+
+## What is left
+
+- A caller that makes a write to the slow shard still waits for room, so a program with one producer stops there. Go's gets `ErrQueueFull`.
+- Plain writes in Java, Python and TypeScript keep their order across shards, as is promised. So they wait for a slow shard until it is stuck.
+- Reads of a slow shard take places in Go as before.
+- Two slow shards can fill both pools.
