@@ -39,3 +39,5 @@ With those, the libraries of d1df6ef1 fail as follows. The stories were sorted b
 | [go-part-passes-an-unsent-write](bugs/go-part-passes-an-unsent-write.md) | 100 | 96, 144, 152 |
 | [go-forgets-an-abandoned-part](bugs/go-forgets-an-abandoned-part.md) | 60 | 71, 119, 183 |
 
+With real nodes, TypeScript's library of d1df6ef1 fails several of the 96 seeds, such as 44 and 45, by [cancelling a write whose caller waits](bugs/typescript-cancels-a-waiting-write.md).
+

@@ -20,9 +20,6 @@ A client that writes to one shard as fast as its window allows has an eighth few
 
 ## Batchers and outboxes
 
-Their machine limits the ids that have no answer. Lanes in trouble now count for half of that limit at most, and lanes take turns at new ids, where the oldest writes used to go first.
-Another shard's write may still wait for one batch, which a node answers within a second.
-
 The queue of asynchronous writes has a second pool of 10,000 places. A write uses that if the first is full, most of the 16 oldest writes wait for one shard, and it does not change that shard.
 TypeScript's `room` takes the write's key for this.
 
@@ -31,4 +28,5 @@ TypeScript's `room` takes the write's key for this.
 - A caller that makes a write to the slow shard still waits for room, so a program with one producer stops there. Go's gets `ErrQueueFull`.
 - Plain writes in Java, Python and TypeScript keep their order across shards, as is promised. So they wait for a slow shard until it is stuck.
 - Reads of a slow shard take places in Go as before.
+- A slow shard that is not stuck can keep all ids of a batcher or an outbox.
 - Two slow shards can fill both pools.

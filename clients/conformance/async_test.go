@@ -136,16 +136,17 @@ func asyncSlowShard(t *testing.T, r *rig) {
 	r.requireStored(parcel, events...)
 }
 
-// asyncSlowShardFillsTheQueue has a shard that is overloaded, and never stuck, take every id and every place in the queue.
+// asyncSlowShardFillsTheQueue has a shard that is overloaded, and never stuck, take every place in the queue.
 func asyncSlowShardFillsTheQueue(t *testing.T, r *rig) {
 	const queue = 10_000
 	d, other := r.start(nil), keyBeside(parcel)
 	requireApplied(t, d.waitAsync(d.writeAsync(other, collect("first")...)), collected(1)...)
 	held := holdBack(t, r, notNow)
-	for range queue {
+	d.writeAsync(parcel, add("count", 1))
+	held.awaitRefusals(2)
+	for range queue - 1 {
 		d.writeAsync(parcel, add("count", 1))
 	}
-	held.awaitRefusals(1)
 	r.network.setOnline(false) // So the calls must return without any outcome.
 	for range 19 {
 		d.writeAsync(other, collect("")...)

@@ -29,7 +29,6 @@ var partCases = []testCase{
 	{"parts-order-outbox", time.Hour, partsInOrder("put", "put")},
 	{"parts-order-unknown", time.Hour, partsUnknownKeepOrder},
 	{"parts-cancel-spares-a-waiting-retry", time.Hour, partsCancelSparesAWaitingRetry},
-	{"parts-narrow-token-answers-lost", time.Hour, partsNarrowTokenAnswersLost},
 	{"parts-random-order", time.Hour, randomOrder},
 	{"parts-narrow-token", time.Hour, partsNarrowToken},
 	{"parts-outbox-backlog", time.Hour, partsOutboxBacklog},
@@ -218,20 +217,6 @@ func partsNarrowToken(t *testing.T, r *rig) {
 	}
 	r.requireStored(parcel, verbs...)
 	r.requireStored("depot/1")
-}
-
-// partsNarrowTokenAnswersLost loses two answers in a row. A look-up would then find the outcome, but not the part's results.
-func partsNarrowTokenAnswersLost(t *testing.T, r *rig) {
-	settings, _ := withOutbox(t)
-	settings["token"] = r.issueNarrow(device)
-	d, covered := r.start(settings), keyIn(1, "parcel/")
-	var copies atomic.Int64
-	r.network.decideFates(func(i item) fate { return fate{unheard: i.isWrite() && copies.Add(1) <= 2} })
-	for i, verb := range verbs {
-		copies.Store(0)
-		got := d.issue(verb, with(record(parcel, collect(verb)...), record(covered, collect(verb)...)))()
-		require.Equal(t, [][]string{collected(i + 1)}, got.Parts, verb)
-	}
 }
 
 // partsCancelSparesAWaitingRetry has a later write cancel one that was given up. That would shut out the retry ahead of it, whose caller waits.

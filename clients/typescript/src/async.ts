@@ -99,7 +99,7 @@ export class AsyncWriter extends Dispatcher<AsyncPut> {
   }
 
   protected step(now: number): number {
-    const machine = this.upToDate(this.machine!);
+    const machine = this.withToken(this.machine!);
     this.waiting = this.#behind.splice(0).concat(this.waiting);
     let isBehind: ((ticket: Ticket) => boolean) | undefined;
     this.takePuts(machine, now, (put) => {

@@ -76,21 +76,21 @@ export abstract class Dispatcher<P extends Put> {
     this.#soon = undefined;
     const now = micros();
     this.waiting.forEach((put) => (put.since = Math.min(put.since, now)));
+    // A backup keeps the order only if no id is earlier than a time that a plain call was told.
+    this.machine?.raiseHigh(Number(this.transport.clock.highest()));
     const wakeAt = Math.min(this.step(now) || Infinity, (this.waiting[0]?.since ?? Infinity) + putWait);
     if (wakeAt < Infinity || this.hasWrites()) {
       this.#later = setTimeout(() => this.run(), Math.max(Math.min(wakeAt - micros(), tick), 0) / 1000);
     }
   }
 
-  /** Returns the machine, which then knows the present token, and the highest time that any call was told. */
-  protected upToDate(machine: Machine): Machine {
+  /** Returns the machine, which then knows the present token. */
+  protected withToken(machine: Machine): Machine {
     const { token } = this.transport;
     if (this.#token !== token.value) {
       this.#token = token.value;
       machine.token(...token.times());
     }
-    // A backup keeps the order only if no id is earlier than that.
-    machine.raiseHigh(Number(this.transport.clock.highest()));
     return machine;
   }
 

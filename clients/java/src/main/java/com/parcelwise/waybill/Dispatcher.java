@@ -6,6 +6,7 @@ import com.parcelwise.waybill.internal.Machine;
 import com.parcelwise.waybill.internal.Output;
 import com.parcelwise.waybill.internal.Queued;
 import com.parcelwise.waybill.internal.Reply;
+import com.parcelwise.waybill.internal.Told;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -192,7 +193,7 @@ abstract class Dispatcher<P extends Dispatcher.Put> {
         }
         noteToken();
         if (machine != null) { // A backup keeps the order only if no id is earlier than a time that a plain call was told.
-            machine.stayAbove(transport.clock.highest());
+            Told.time(machine, transport.clock.highest());
         }
     }
 
