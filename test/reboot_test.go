@@ -106,9 +106,15 @@ func TestRebootedNodesWaitUntilAnOperatorDoesWithoutTheDeadOne(t *testing.T) {
 	}, patience, 100*time.Millisecond)
 	require.Equal(t, "UNKNOWN", try(n1, "/v1/write", w).Outcome)
 
+	// Its ports refuse, but so do those of a paused node behind a firewall.
+	require.Eventually(t, func() bool {
+		return strings.Contains(c.verb(n1, "node", "do-without", "n3", "--accept-loss"), "run this again with --down")
+	}, patience, 100*time.Millisecond)
+	require.Equal(t, "UNKNOWN", try(n1, "/v1/write", w).Outcome)
+
 	// On a crowded machine a node may miss the command, which can be run again.
 	require.Eventually(t, func() bool {
-		c.verb(n1, "node", "do-without", "n3", "--accept-loss")
+		c.verb(n1, "node", "do-without", "n3", "--accept-loss", "--down")
 		return !strings.Contains(readiness(n1)+readiness(n2), command)
 	}, patience, 100*time.Millisecond)
 	c.requireOriginal(n2, w, original)

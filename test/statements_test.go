@@ -75,7 +75,7 @@ func TestShardsServeWhenAMachineRebootsBesideADeadOne(t *testing.T) {
 	}, patience, 100*time.Millisecond)
 	require.False(t, c.statusAt(witness).Catalog.Up)
 	require.Eventually(t, func() bool {
-		c.verb(witness, "node", "do-without", dead.Name, "--accept-loss")
+		c.verb(witness, "node", "do-without", dead.Name, "--accept-loss", "--down")
 		return c.statusAt(witness).Catalog.Up
 	}, patience, 100*time.Millisecond)
 	c.restart(dead)

@@ -19,7 +19,7 @@ func newDoWithoutCommand() *cobra.Command {
 			"or has undone its last writes, the acknowledged writes that only it and an absent node had are gone.\n" +
 			"It refuses a node that is up, but is ignored, is cut off or takes no part. If that one is on a wrong disk, stop it first.\n" +
 			"Without --anyway it also refuses one that remembers more of a waiting disk than that does.\n" +
-			"A machine that gives no answer takes --down, as it looks like one that is paused or cut off.\n\n" +
+			"A node that gives no answer always takes --down, as it looks like one that is paused or cut off.\n\n" +
 			"Without --accept-loss it only says who waits.",
 		Args: someArgs("node"),
 	}

@@ -17,3 +17,5 @@ Otherwise the operator vouches with `--down`, which leaves the other guard stand
 A node that has moved unseen by all, while its name is wrong, passes for dead, as it does under IP addresses.
 
 **Test.** `TestRefusalCountsWhereALinkLastProvedTheNode` and `TestRefusalCountsInAClusterOnLoopback` in `internal/control/catalog`, `TestOnlyAHandshakeProvesWhereANodeIs` in `internal/transport/peer`, and `TestCopyOfAStoppedNodeCondemnsNobody` in `test`.
+
+The dials have since been deleted, with their tests: a node that gives no report [always takes `--down`](long-paused-node-passes-for-dead.md).

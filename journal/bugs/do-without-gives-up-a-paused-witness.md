@@ -30,3 +30,5 @@ A second look found no choice in that proof but the verb itself. The nodes do wa
 
 **Test.** `TestNobodyDoesWithoutANodeThatHangsOrHasSpokenAgainstAWaitingDisk` in `internal/control/admin`, `TestOnlyARefusalShowsThatASilentNodeIsGone` in `internal/control/catalog`, and `TestCopyOfAStoppedNodeCondemnsNobody` in `test`.
 `test/known/do-without-gives-up-a-paused-witness` shows what is left, and is expected to fail.
+
+The dials have since been deleted, with their tests: a node that gives no report [always takes `--down`](long-paused-node-passes-for-dead.md).

@@ -13,3 +13,5 @@
 A displaced node also knocks at its old name (`catalog/move.go`). That was left, since there even silence counts as vacant: peers listen to one address only.
 
 **Test.** `TestRefusalWhereANameLeadsShowsNothing` in `internal/control/catalog`.
+
+The dials have since been deleted, with their tests: a node that gives no report [always takes `--down`](long-paused-node-passes-for-dead.md).

@@ -14,3 +14,5 @@
 **Cost.** Nodes on one machine that go by names and listen on all addresses need `--down` for a node that no running one has met.
 
 **Test.** `TestRefusalWhereANameLeadsShowsNothing` in `internal/control/catalog`, which fails without either half of the guard.
+
+The dials have since been deleted, with their tests: a node that gives no report [always takes `--down`](long-paused-node-passes-for-dead.md).

@@ -13,3 +13,5 @@
 **Cost.** If some other program has taken the port, or a node there has no map yet, it takes `--anyway`.
 
 **Test.** `TestOnlyARefusalShowsThatASilentNodeIsGone` and `TestStrangerDoesNotAnswerForANode` in `internal/control/catalog`.
+
+The dials have since been deleted, with their tests: a node that gives no report [always takes `--down`](long-paused-node-passes-for-dead.md).

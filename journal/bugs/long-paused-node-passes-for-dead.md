@@ -1,6 +1,6 @@
 # long-paused-node-passes-for-dead
 
-**State.** Fixed, but for a firewall that answers with resets on all of a node's ports.
+**State.** Fixed.
 
 **Found by** an independent test of the fix of [do-without-gives-up-a-paused-witness](do-without-gives-up-a-paused-witness.md), which left it.
 
@@ -20,8 +20,11 @@ That was shown with a queue of 16. With Linux's 4,096 it should take an hour or 
 
 A dead node behind such a firewall now takes `--down`.
 
-**What can't be fixed.** A firewall that answers every port with a reset sends the very packets that the machine sends once its node is dead, and lets none of the node's own through.
-So no node can tell a paused node behind it from a dead one. To require `--down` always would only have every operator type it, and would break the command that 1.3.0 documents.
+**What that left.** A firewall that answers every port with a reset sends the very packets that the machine sends once its node is dead, and lets none of the node's own through.
+So no node can tell a paused node behind it from a dead one.
 
-**Test.** `TestOnlyARefusalShowsThatASilentNodeIsGone`, `TestRejectionByAFirewallDoesNotShowThatANodeIsGone` and `TestNodeThatListensForClientsIsNotGone` in `internal/control/catalog`.
-`test/known/long-paused-node-passes-for-dead` shows what is left, and is expected to fail.
+**Third fix.** The command no longer dials. A node that gives no report always takes `--down`, which the manual's procedure already gave. So a loss takes a false statement.
+The probes of both earlier fixes are deleted, with their tests, and so is the question to other nodes of where a name last led.
+The cost is that a script must add the flag, and that a node which is only paused is no longer described as taking connections.
+
+**Test.** `TestRebootedNodesWaitUntilAnOperatorDoesWithoutTheDeadOne` in `test`, and `TestNobodyDoesWithoutANodeThatHangsOrHasSpokenAgainstAWaitingDisk` in `internal/control/admin`.

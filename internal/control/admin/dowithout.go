@@ -56,14 +56,8 @@ func (h *handler) doWithout(r *http.Request) (any, error) {
 		return nil, err
 	}
 	if !req.Anyway {
-		witnesses := slices.DeleteFunc(slices.Clone(state.Nodes), func(n cluster.Node) bool { return !seen.Answered(n.ID) })
-		checkGone := func(node cluster.Node) error {
-			if req.Down || !req.AcceptLoss {
-				return nil // To ask who waits for a dead machine must not take --down.
-			}
-			return h.catalog.CheckGone(r.Context(), node, witnesses...)
-		}
-		if err := checkNoneWorthWaitingFor(state, seen, req.Nodes, checkGone); err != nil {
+		// To ask who waits for a dead machine must not take --down.
+		if err := checkNoneWorthWaitingFor(state, seen, req.Nodes, req.Down || !req.AcceptLoss); err != nil {
 			return nil, err
 		}
 	}
@@ -113,8 +107,9 @@ func checkNoneRunsUnheard(state *catalog.State, seen *survey.Survey, absent []st
 }
 
 // checkNoneWorthWaitingFor refuses to do without a node that gives no report, if it has spoken against a waiting disk, or may still be there.
+// No dial can show that it is not, as a firewall can answer as a dead node's machine does. So the operator must say that it is down.
 // The first is always the one that is told, as --anyway passes over both.
-func checkNoneWorthWaitingFor(state *catalog.State, seen *survey.Survey, absent []string, checkGone func(cluster.Node) error) error {
+func checkNoneWorthWaitingFor(state *catalog.State, seen *survey.Survey, absent []string, down bool) error {
 	waits := slices.DeleteFunc(allWaits(seen), func(w cluster.Wait) bool { return !slices.Contains(absent, state.NameOf(w.For)) })
 	for _, w := range waits {
 		if w.Accuses {
@@ -122,22 +117,13 @@ func checkNoneWorthWaitingFor(state *catalog.State, seen *survey.Survey, absent 
 				"that no other node has. Start or resume it. Give --anyway only if it is from a copy of the cluster, or its disk is gone for good", state.NameOf(w.For))
 		}
 	}
-	var checks errgroup.Group
-	checks.SetLimit(64)
 	for _, w := range waits {
-		node, listed := state.Node(w.For)
-		if !listed || seen.Answered(w.For) {
-			continue
+		if !down && !seen.Answered(w.For) {
+			return refuse(http.StatusConflict, "%s may be paused, starting or cut off, so nothing was changed: it may have writes that no other node has. "+
+				"Bring it back if you can. If you know that its machine is down or its disk has failed, run this again with --down as well", state.NameOf(w.For))
 		}
-		checks.Go(func() error {
-			if err := checkGone(node); err != nil {
-				return refuse(http.StatusConflict, "%s may be paused, starting or cut off (%v), so nothing was changed: it may have writes that no other node has. "+
-					"Bring it back if you can. If you know that its machine is down or its disk has failed, run this again with --down as well", node.Name, err)
-			}
-			return nil
-		})
 	}
-	return checks.Wait()
+	return nil
 }
 
 // runUnheard returns the nodes that are up, and yet silent to one that waits for them, or on one side of a fork.

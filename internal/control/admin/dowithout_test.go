@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"net/http"
 	"net/http/httptest"
-	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -30,13 +29,8 @@ func TestNobodyDoesWithoutANodeThatHangsOrHasSpokenAgainstAWaitingDisk(t *testin
 		2: {Node: 2, Waits: []cluster.Wait{{For: 1, Silent: true}}},
 		3: {Node: 3, Waits: []cluster.Wait{{For: 1, Silent: true}}},
 	}}
-	check := func(name string, hangs bool) error {
-		return checkNoneWorthWaitingFor(state, seen, []string{name}, func(cluster.Node) error {
-			if hangs {
-				return os.ErrDeadlineExceeded
-			}
-			return nil
-		})
+	check := func(name string, mayRun bool) error {
+		return checkNoneWorthWaitingFor(state, seen, []string{name}, !mayRun)
 	}
 	require.NoError(t, check("n1", false))
 	require.ErrorContains(t, check("n1", true), "paused")

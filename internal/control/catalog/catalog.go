@@ -107,9 +107,6 @@ type Catalog struct {
 		// caller is the last node with a map that called from an address which this one's map lacks.
 		caller string
 	}
-
-	// onLoopback is set by ListensOn.
-	onLoopback atomic.Bool
 }
 
 // New reads what the node has on disk. It does not use the network.

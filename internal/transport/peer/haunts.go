@@ -21,8 +21,6 @@ type haunt struct {
 	roundTrip time.Duration
 	// calledFrom is where the node has dialed us from since then, if it has.
 	calledFrom netip.Addr
-	// proved is false until a handshake has passed there.
-	proved bool
 }
 
 // haunts has one for each node that we have reached or located.
@@ -39,7 +37,6 @@ func farEnd(conn net.Conn) netip.AddrPort {
 func (h *haunts) reached(node cluster.NodeID, there haunt) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	there.proved = true
 	h.setLocked(node, there)
 }
 
@@ -78,15 +75,6 @@ func (h *haunts) missed(node cluster.NodeID, address string, names *byname.Book)
 	last := h.of(node)
 	host, _, _ := net.SplitHostPort(address)
 	return last, last.address == address && names.Strayed(host, last.at.Addr()) && names.Strayed(host, last.calledFrom)
-}
-
-// Proved returns where a node last passed our handshake under an address, unless it has since called from elsewhere. It may return none.
-func (l *Links) Proved(node cluster.NodeID, address string) netip.Addr {
-	last := l.haunts.of(node)
-	if !last.proved || last.address != address || last.calledFrom.IsValid() && last.calledFrom != last.at.Addr() {
-		return netip.Addr{}
-	}
-	return last.at.Addr()
 }
 
 // Locate looks up the name of a node that has no haunt yet. It may be wrong by the time of our first dial.

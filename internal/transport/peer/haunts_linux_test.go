@@ -77,15 +77,3 @@ func TestANodeThatHasMovedIsNotSoughtWhereItWas(t *testing.T) {
 	a.haunts.calledBy(2, netip.MustParseAddr("127.0.0.9"))
 	require.False(t, sought(address), "it has moved with its name")
 }
-
-func TestOnlyAHandshakeProvesWhereANodeIs(t *testing.T) {
-	var l Links
-	there := haunt{address: "b.wb.test:1", at: netip.MustParseAddrPort("127.0.0.1:1")}
-	l.haunts.guess(2, there)
-	require.Zero(t, l.Proved(2, there.address))
-	l.haunts.reached(2, there)
-	require.Equal(t, there.at.Addr(), l.Proved(2, there.address))
-	require.Zero(t, l.Proved(2, "c.wb.test:1"), "the map has moved it")
-	l.haunts.calledBy(2, netip.MustParseAddr("127.0.0.9"))
-	require.Zero(t, l.Proved(2, there.address), "it has moved with its name")
-}
