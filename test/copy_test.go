@@ -79,7 +79,7 @@ func TestCopyThatRanAtTheSameAddressesLeavesTheMapAlone(t *testing.T) {
 func TestDiskThatARehearsalAddedCondemnsNobody(t *testing.T) {
 	c, putIn := rehearse(t, func(c cluster) {
 		c.loseDisks(c.Nodes()[1:])
-		begin(t, nil, "shard", "recover", "--accept-loss", c.addr()).succeeds()
+		begin(t, nil, "shard", "recover", "--accept-loss", "--old-machines-off", c.addr()).succeeds()
 	})
 	n1, n2, n3 := c.Node("n1"), c.Node("n2"), c.Node("n3")
 	putIn(n2)

@@ -20,7 +20,8 @@ func TestRecoveryOnOtherMachinesNeedsTheOperatorsWord(t *testing.T) {
 	others := c.Nodes()[1:]
 	c.collect(c.Node("n1"), parcel)
 	c.loseDisks(others)
-	require.NotContains(t, begin(t, nil, "shard", "recover", c.addr()).succeeds(), "--old-machines-off")
+	// Each machine has seen its disk stop, but the disk may have been moved to another, and run there.
+	begin(t, nil, "shard", "recover", "--accept-loss", c.addr()).fails("the lost disks of n2, n3")
 
 	c.destroy()
 	for _, node := range others {
@@ -28,7 +29,7 @@ func TestRecoveryOnOtherMachinesNeedsTheOperatorsWord(t *testing.T) {
 	}
 	c.loseDisks(others)
 	require.Contains(t, begin(t, nil, "shard", "recover", c.addr()).succeeds(), "--old-machines-off")
-	begin(t, nil, "shard", "recover", "--accept-loss", c.addr()).fails("n2, n3 are on other machines")
+	begin(t, nil, "shard", "recover", "--accept-loss", c.addr()).fails("the lost disks of n2, n3")
 	require.Zero(t, c.whereabouts().Shards[0].Generation)
 	begin(t, nil, "shard", "recover", "--accept-loss", "--old-machines-off", c.addr()).succeeds()
 }
@@ -47,14 +48,14 @@ func TestRecoveryOnAMachineThatTheDiskHadLeftNeedsTheOperatorsWord(t *testing.T)
 	require.NoError(t, n2.WaitReady(t.Context()))
 
 	c.loseDisks([]*devcluster.Node{n2, n3})
-	require.NotContains(t, begin(t, nil, "shard", "recover", c.addr()).succeeds(), "--old-machines-off", "n2 is on B")
+	require.Contains(t, begin(t, nil, "shard", "recover", c.addr()).succeeds(), "--old-machines-off", "n2 is on B")
 
 	c.destroy()
 	require.NoError(t, os.RemoveAll(memory(n2)))
 	require.NoError(t, os.Rename(machineA, memory(n2)))
 	require.NoError(t, os.RemoveAll(memory(n3)))
 	c.loseDisks([]*devcluster.Node{n2, n3})
-	begin(t, nil, "shard", "recover", "--accept-loss", c.addr()).fails("n2, n3 are on other machines")
+	begin(t, nil, "shard", "recover", "--accept-loss", c.addr()).fails("the lost disks of n2, n3")
 	require.Zero(t, c.whereabouts().Shards[0].Generation)
 	begin(t, nil, "shard", "recover", "--accept-loss", "--old-machines-off", c.addr()).succeeds()
 }
@@ -83,7 +84,7 @@ func TestRecoveryOnMachinesThatRanACopyNeedsTheOperatorsWord(t *testing.T) {
 		require.NoError(t, errors.Join(os.RemoveAll(memory(node)), os.Rename(memory(node)+"-spare", memory(node))))
 	}
 	c.loseDisks(others)
-	begin(t, nil, "shard", "recover", "--accept-loss", c.addr()).fails("n2, n3 are on other machines")
+	begin(t, nil, "shard", "recover", "--accept-loss", c.addr()).fails("the lost disks of n2, n3")
 }
 
 func TestNodeRefusesAClientThatHasSeenARecoveryWhichItLacks(t *testing.T) {

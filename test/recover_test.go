@@ -281,7 +281,7 @@ func TestOldDisksDoNotCondemnASurvivorThatCameFromACopy(t *testing.T) {
 		require.NoError(t, os.Rename(node.Disk(), node.Dir+".old"))
 	}
 	c.loseDisks(others)
-	begin(t, nil, "shard", "recover", "--accept-loss", c.addr()).succeeds()
+	begin(t, nil, "shard", "recover", "--accept-loss", "--old-machines-off", c.addr()).succeeds()
 	others[0].Kill() // So the survivor's disk has this write too.
 	c.collect(survivor, "parcel")
 
@@ -290,7 +290,7 @@ func TestOldDisksDoNotCondemnASurvivorThatCameFromACopy(t *testing.T) {
 		require.NoError(t, errors.Join(node.Wipe(), os.Rename(node.Dir+".old", node.Dir), node.Restart()))
 	}
 	c.decide("real", others...)
-	begin(t, nil, "shard", "recover", "--accept-loss", c.addr()).succeeds()
+	begin(t, nil, "shard", "recover", "--accept-loss", "--old-machines-off", c.addr()).succeeds()
 	require.Equal(t, "8000", c.record(others[0], "parcel").Counters["cod_cents"])
 	require.Empty(t, setAsideIn(survivor))
 }
@@ -302,7 +302,7 @@ func TestOldDiskRejoinsAfterARecovery(t *testing.T) {
 	old, others := c.Node("n1"), c.Nodes()[1:]
 	c.collect(old, parcel)
 	c.loseDisks(others)
-	begin(t, nil, "shard", "recover", "--accept-loss", c.addr()).succeeds()
+	begin(t, nil, "shard", "recover", "--accept-loss", "--old-machines-off", c.addr()).succeeds()
 	healthy := func() bool { return strings.Contains(c.verb(old, "status"), "healthy") }
 	require.Eventually(t, healthy, patience, 100*time.Millisecond)
 	old.Kill()

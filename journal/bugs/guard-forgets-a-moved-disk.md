@@ -1,6 +1,6 @@
 # guard-forgets-a-moved-disk
 
-**State.** Fixed, but for two histories that nobody can tell apart. It needed an operator who skips the first step of a forced recovery, which is to switch the old machines off.
+**State.** Fixed. It needed an operator who skips the first step of a forced recovery, which is to switch the old machines off.
 
 **Found by** [an independent test](../runs/strangers-and-recoveries.md) of the third fix in [old-disks-serve-after-recovery](old-disks-serve-after-recovery.md).
 
@@ -14,7 +14,7 @@ So the command counted one replaced node of three, where there were two.
 **First fix.** A machine vouched for a disk unless some node had met a start of that disk with a higher number. That took the lack of evidence for evidence, and missed two cases.
 In one, no survivor remembered the disk at all. In the other, a copy of the disk had been started as often on the spare machine, as in a rehearsal.
 
-**Fix.** A lost disk counts as stopped only on positive evidence: the node's machine has seen the end of the very run that the survivors met last (`mayRunElsewhere` in `backup/old_machines.go`).
+**Second fix.** A lost disk counts as stopped only on positive evidence: the node's machine has seen the end of the very run that the survivors met last (`sawEnd` in `backup/old_machines.go`).
 
 - Runs are compared by their random nonces, so a copy's run never passes for the original's.
 - The machine keeps the nonces of a directory's last 1,024 runs beside its mark (`rundir/runs.go`). A failing disk may restart its node many times before any peer meets it again.
@@ -29,13 +29,15 @@ A wrong guess: the first lock was `flock`, which a node can test only by taking 
 
 **Cost.** The command asks needlessly if each survivor has met five newer disks of the node since, or runs 1.3.0. A process of 1.3.0 holds no lock, and nor does one on another system than Linux.
 
-**What can't be fixed.** The survivors and the answering machines have the same disks and the same memory in these two histories. In both, n1 is cut off, and then n2 is stopped on machine A.
+**What that left.** The survivors and the answering machines have the same disks and the same memory in these two histories. In both, n1 is cut off, and then n2 is stopped on machine A.
 
 1. The disk of n2 has failed. An empty n2 starts on A, and an empty n3 on a new machine.
 2. The disk of n2 is moved to machine B, and runs there with the old n3, after an operator has done without n1. Then the same empty nodes start.
 
-The first is an ordinary recovery, in which one old machine of three can serve nothing. So the first step of a forced recovery is still to switch the old machines off.
+**Third fix.** No evidence tells those apart, so the command asks in both. It demands `--old-machines-off` whenever it gives up a disk, unless all the nodes that answer are on one machine.
+They are if each has seen the end of the same run. Only then does the evidence above count, so that a cluster of `waybill dev` is still recovered without the flag.
+That costs a script on several machines the flag. The exception can still be misled, but only if every node, the survivors too, now runs on the very machine from which a running disk was moved away.
 
 **Test.** `TestRecoveryOnAMachineThatTheDiskHadLeftNeedsTheOperatorsWord` and `TestRecoveryOnMachinesThatRanACopyNeedsTheOperatorsWord` in `test`, the cases `keo`, `kco` and `fss` of
-`TestRecoveryRefusesIfOtherMachinesHaveHalfOfTheNodes` in `internal/control/backup`, and `TestMachineTellsOfARunOnlyOnceItsDirectoryHasStopped` in `internal/storage/rundir`.
-`test/known/guard-forgets-a-moved-disk` plays the second of the two histories on real nodes, and is expected to fail.
+`TestRecoveryAsksUnlessOneMachineHasSeenTheLostDisksStop` in `internal/control/backup`, and `TestMachineTellsOfARunOnlyOnceItsDirectoryHasStopped` in `internal/storage/rundir`.
+`TestRecoveryOnOtherMachinesNeedsTheOperatorsWord` in `test` shows the third fix.

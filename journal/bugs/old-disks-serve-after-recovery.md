@@ -56,6 +56,6 @@ So before a node is started on another machine for a recovery, its old machine m
 A second look confirms the proof. The first history is one failed node, after which the requirements let writes be "delayed up to 10 seconds". The recovery could refuse until the old machines answer, but it exists for machines that never will.
 
 **Test.** `TestDisksThatARecoveryGaveUpDoNotServeAgain` in `test`, and `TestOldMachinesThatWereStoppedWaitForTheSurvivor` and `TestMachinesThatWereAllPausedWaitForTheSurvivor` in `internal/verify/sim`.
-The refusal has `TestRecoveryOnOtherMachinesNeedsTheOperatorsWord` in `test`, and `TestRecoveryRefusesIfOtherMachinesHaveHalfOfTheNodes` in `internal/control/backup`.
+The refusal has `TestRecoveryOnOtherMachinesNeedsTheOperatorsWord` in `test`, and `TestRecoveryAsksUnlessOneMachineHasSeenTheLostDisksStop` in `internal/control/backup`.
 The header has `TestNodeRefusesAClientThatHasSeenARecoveryWhichItLacks` in `test`, `TestAClientThatHasSeenARecoveryLeavesTheOldMachines` in `client`, and the case `old-machines` of `clients/conformance`.
 `test/known/old-disks-serve-after-recovery` plays the second history with a false `--old-machines-off`, and is expected to fail.

@@ -11,11 +11,11 @@ import (
 	"github.com/parcelwise/waybill/internal/engine/shard"
 )
 
-// A node that answers a recovery from another machine may have left its old machine running, out of reach. Fewer than
-// half of the nodes stop serving by themselves. Half of them do not, and no node can tell them from machines that are
-// off. So the operator has to say that they are off. See journal/bugs/old-disks-serve-after-recovery.md.
+// A disk that a recovery gives up may still run out of reach, also if it has stopped on its node's machine: it may have been moved.
+// So the operator has to say that the old machines are off. The one exception is a cluster that is all on one machine, which has seen
+// its disks stop. See journal/bugs/guard-forgets-a-moved-disk.md.
 
-// CheckOldMachines fails if the machines that a recovery of these losses gives up are enough to go on serving.
+// CheckOldMachines fails if the machines that a recovery of these losses gives up may go on serving.
 func CheckOldMachines(losses []Loss) error {
 	if len(losses) == 0 {
 		return nil
@@ -25,20 +25,36 @@ func CheckOldMachines(losses []Loss) error {
 
 // A machineCount says which nodes may also be running somewhere else.
 type machineCount struct {
-	// replaced names the nodes that had a disk whose last run is not known to have ended.
-	replaced []string
+	// givenUp names the nodes that had a disk which they don't run on, and replaced those whose last run of it is not known to have ended.
+	givenUp, replaced []string
+	// shared is set if all the nodes are on one machine.
+	shared bool
 	// nodes counts those that are known to have had a disk. A joiner that never held a replica is not one of them.
 	nodes int
 }
 
 func (c machineCount) check() error {
-	if len(c.replaced) == 0 || 2*len(c.replaced) < c.nodes {
+	// Fewer than half of the nodes stop serving by themselves.
+	if len(c.givenUp) == 0 || c.shared && 2*len(c.replaced) < c.nodes {
 		return nil
 	}
-	return fmt.Errorf("%s are on other machines than their lost disks were, have rebooted, or can't show that those disks have stopped. "+
+	return fmt.Errorf("nothing shows that the lost disks of %s have stopped for good. "+
 		"If the old machines still run, they go on serving, and the writes that they acknowledge are lost. "+
 		"Switch them off, and then give --old-machines-off. Give it for a rehearsal on a copy too",
-		strings.Join(c.replaced, ", "))
+		strings.Join(c.givenUp, ", "))
+}
+
+// shareAMachine reports whether all the nodes have seen the end of some one run, which only that run's machine can have.
+func shareAMachine(held map[cluster.NodeID]*feed.Held) bool {
+	seenBy := map[uint64]int{}
+	for _, h := range held {
+		for _, run := range slices.Compact(slices.Sorted(slices.Values(h.EndedRuns))) {
+			if seenBy[run]++; run != 0 && seenBy[run] == len(held) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // countMachines takes each node's answer, and what is left of each shard.
@@ -68,12 +84,19 @@ func countMachines(names map[cluster.NodeID]string, held map[cluster.NodeID]*fee
 		}
 	}
 
-	count := machineCount{nodes: len(former)}
+	count := machineCount{nodes: len(former), shared: shareAMachine(held)}
 	for _, node := range slices.Sorted(maps.Keys(former)) {
-		switch h := held[node]; {
-		case h == nil:
-			count.replaced = append(count.replaced, fmt.Sprint("the removed node ", node))
-		case slices.ContainsFunc(former[node], func(disk cluster.DiskID) bool { return mayRunElsewhere(h, disk, held) }):
+		h := held[node]
+		if h == nil {
+			name := fmt.Sprint("the removed node ", node)
+			count.givenUp, count.replaced = append(count.givenUp, name), append(count.replaced, name)
+			continue
+		}
+		left := slices.DeleteFunc(former[node], func(disk cluster.DiskID) bool { return runsOn(h, disk) })
+		if len(left) > 0 {
+			count.givenUp = append(count.givenUp, names[node])
+		}
+		if slices.ContainsFunc(left, func(disk cluster.DiskID) bool { return !sawEnd(h, disk, held) }) {
 			count.replaced = append(count.replaced, names[node])
 		}
 	}
@@ -88,24 +111,23 @@ func addVoters(disks map[cluster.NodeID][]cluster.DiskID, replica shard.Remains)
 	}
 }
 
-// mayRunElsewhere reports whether a node's disk may still run. It does not if the node runs on that disk itself, or if the
-// node's machine has seen the end of the latest run that any node has met of it. See journal/bugs/guard-forgets-a-moved-disk.md.
-func mayRunElsewhere(h *feed.Held, disk cluster.DiskID, all map[cluster.NodeID]*feed.Held) bool {
-	runsOnIt := func(r shard.Remains) bool {
+func runsOn(h *feed.Held, disk cluster.DiskID) bool {
+	return h.Disk == disk || slices.ContainsFunc(h.Replicas, func(r shard.Remains) bool {
 		self, _ := r.Group.Member(r.Replica)
 		return self.Disk == disk
-	}
-	if h.Disk == disk || slices.ContainsFunc(h.Replicas, runsOnIt) {
-		return false
-	}
+	})
+}
+
+// sawEnd reports whether a node's machine has seen the end of the latest run that any node has met of a disk.
+func sawEnd(h *feed.Held, disk cluster.DiskID, all map[cluster.NodeID]*feed.Held) bool {
 	var latest uint64
 	for _, witness := range all {
 		latest = max(latest, witness.PeerRuns[disk].Count)
 	}
 	for _, witness := range all {
 		if run := witness.PeerRuns[disk]; run.Count == latest && !slices.Contains(h.EndedRuns, run.Nonce) {
-			return true
+			return false
 		}
 	}
-	return latest == 0
+	return latest != 0
 }

@@ -13,26 +13,28 @@ import (
 	"github.com/parcelwise/waybill/internal/storage/identity"
 )
 
-func TestRecoveryRefusesIfOtherMachinesHaveHalfOfTheNodes(t *testing.T) {
+func TestRecoveryAsksUnlessOneMachineHasSeenTheLostDisksStop(t *testing.T) {
 	// There is a letter for each node: it has (k)ept its disk, has a new disk on the (s)ame machine, is on an(o)ther
 	// machine, was (r)emoved, or has just (j)oined. The only shard was on the first three nodes.
 	// The first node has met the second run of each old disk, unless it has (f)orgotten them. A new disk may also be on a machine that
 	// has seen only an (e)arlier run of the old one, a (l)ater one too, or the runs of a (c)opy that has been started more often.
+	// What is wanted is for nodes that now share a machine.
 	nonce := func(disk cluster.DiskID, count uint64) uint64 { return 100*uint64(disk) + count }
 	for nodes, want := range map[string]string{
+		"kkk":    "",
 		"kss":    "",
 		"kso":    "",
-		"koo":    "n2, n3 are on other machines",
-		"keo":    "n2, n3 are on other machines",
+		"koo":    "of n2, n3 have",
+		"keo":    "of n2, n3 have",
 		"kll":    "",
-		"kco":    "n2, n3 are on other machines",
-		"fss":    "n2, n3 are on other machines",
-		"kook":   "n2, n3 are on other machines",
+		"kco":    "of n2, n3 have",
+		"fss":    "of n2, n3 have",
+		"kook":   "of n2, n3 have",
 		"kookk":  "",
-		"kookko": "n2, n3, n6 are on other machines",
-		"koojj":  "n2, n3 are on other machines",
+		"kookko": "of n2, n3, n6 have",
+		"koojj":  "of n2, n3 have",
 		"kssjjj": "",
-		"krrjj":  "the removed node 2, the removed node 3 are",
+		"krrjj":  "the removed node 2, the removed node 3 have",
 	} {
 		layout := &cluster.Map{Founding: [][]cluster.NodeID{{1, 2, 3}}}
 		names, held := map[cluster.NodeID]string{}, map[cluster.NodeID]*feed.Held{}
@@ -58,7 +60,16 @@ func TestRecoveryRefusesIfOtherMachinesHaveHalfOfTheNodes(t *testing.T) {
 		group := membership.Found(layout, 0)
 		remains := [][]shard.Remains{{{Replica: group.Members[0].ID, Group: group}}}
 
+		// So far each node has a machine of its own.
 		err := countMachines(names, held, remains, []Loss{{node: 1}}).check()
+		if nodes != "kkk" {
+			require.ErrorContains(t, err, "--old-machines-off", nodes)
+		}
+
+		for _, h := range held {
+			h.EndedRuns = append(h.EndedRuns, 7)
+		}
+		err = countMachines(names, held, remains, []Loss{{node: 1}}).check()
 		if want == "" {
 			require.NoError(t, err, nodes)
 		} else {
