@@ -5,12 +5,14 @@ import (
 	"net/http"
 	"os"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/parcelwise/waybill/internal/auth/token"
 	"github.com/parcelwise/waybill/internal/control/admin"
 	"github.com/parcelwise/waybill/internal/verify/devcluster"
+	"github.com/parcelwise/waybill/internal/verify/effort"
 )
 
 // To a node that is alone, a token with a day left is the same as one that ended in an outage of a day, on a clock that stood still.
@@ -42,6 +44,11 @@ func TestARebootedNodeLetsNoTokenNearItsEndRebuildTheCatalog(t *testing.T) {
 		defer cancel()
 		_, err := short.DoWithout(ctx, admin.DoWithoutRequest{Nodes: []string{"n2", "n3"}})
 		require.NoError(t, err)
+		_, err = short.DoWithout(ctx, admin.DoWithoutRequest{Nodes: []string{"n2", "n3"}, AcceptLoss: true, Down: true})
+		require.ErrorContains(t, err, "token issue NAME --role admin --for 72h")
+		for _, repair := range []string{"catalog/decide", "retire", "certificates/revoke"} {
+			require.Equal(t, http.StatusForbidden, c.ask(node, short.Token, admin.Prefix+repair, struct{}{}).Status, repair)
+		}
 	}
 
 	c.restart(c.Node("n2"), c.Node("n3"))
@@ -52,4 +59,21 @@ func TestARebootedNodeLetsNoTokenNearItsEndRebuildTheCatalog(t *testing.T) {
 	require.NoError(t, node.Restart())
 	require.Equal(t, http.StatusForbidden, c.ask(node, short.Token, rebuild, struct{}{}).Status)
 	require.Equal(t, http.StatusOK, c.ask(node, long, rebuild, struct{}{}).Status)
+}
+
+// Nodes that wait for a dead one still agree on the time, so the usual repair after a loss of power needs no special token.
+func TestRebootedNodesThatHearEachOtherLetADaysTokenDoWithoutANode(t *testing.T) {
+	effort.SkipUnlessThorough(t)
+	running, memory := startWithMemory(t, devcluster.Config{Secure: true})
+	c := secured{running, &http.Client{Timeout: patience, Transport: &http.Transport{TLSClientConfig: running.TLS(), DisableKeepAlives: true}}}
+	short := c.operator(c.Node("n1"))
+	c.destroy()
+	for _, node := range c.Nodes()[:2] {
+		require.NoError(t, os.RemoveAll(memory(node)))
+		require.NoError(t, node.Restart())
+	}
+	require.Eventually(t, func() bool {
+		found, err := short.DoWithout(t.Context(), admin.DoWithoutRequest{Nodes: []string{"n3"}, AcceptLoss: true, Down: true})
+		return err == nil && len(found) > 0
+	}, patience, 100*time.Millisecond)
 }

@@ -129,18 +129,18 @@ func (m *Moment) Lapsed(g *Grant) *api.Answer {
 	return nil
 }
 
-// slowestClock is how slow a lone node's clock may be, and let no expired token rebuild the catalog. A wrong zone or day is less.
+// slowestClock is how slow a lone node's clock may be, and let no expired token make a repair. A wrong zone or day is less.
 const slowestClock = 48 * time.Hour
 
-// ForbidsRebuild returns the refusal if a grant that holds may not rebuild the catalog through this node.
-// It is final, as the time that the node lacks may come only with a rebuild.
-func (c *Checker) ForbidsRebuild(g *Grant, now time.Time) *api.Answer {
+// ForbidsRepair returns the refusal if a grant that holds may not give up nodes or data through this node.
+// It is final, as the time that the node lacks may come only with that repair.
+func (c *Checker) ForbidsRepair(g *Grant, now time.Time) *api.Answer {
 	needed := slowestClock + max(readOr(c.Reckoned, now).Sub(now), 0)
 	if c.Rebooted == nil || !c.Rebooted() || g.Expires.Sub(now) > needed {
 		return nil
 	}
 	return api.Refusal(api.Cause_FORBIDDEN, fmt.Sprintf("this node has not had the cluster's time since it started, and its clock may be slow. "+
-		"So a rebuild needs a token that lasts for over %v more: get one with `waybill token issue NAME --role admin --for %dh`",
+		"So this needs half of the nodes up, or a token that lasts for over %v more: get one with `waybill token issue NAME --role admin --for %dh`",
 		needed.Round(time.Second), int(needed.Hours())+24))
 }
 

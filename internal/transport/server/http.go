@@ -57,7 +57,7 @@ func (s *Server) routes(registry *prometheus.Registry, extra http.Handler) http.
 	mux.Handle("GET /{$}", console.Handler())
 	if extra != nil {
 		mux.Handle("/v1/admin/", s.forRole(token.Admin, extra))
-		mux.Handle("POST /v1/admin/catalog/rebuild", s.forRole(token.Admin, s.unless(s.forbidsRebuild, extra)))
+		s.guardRepairs(mux, extra)
 		mux.Handle("/debug/", s.forRole(token.Admin, extra))
 	}
 	return mux

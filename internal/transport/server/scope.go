@@ -2,7 +2,6 @@ package server
 
 import (
 	"net/http"
-	"time"
 
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/auth/token"
@@ -14,10 +13,6 @@ import (
 // forRole guards what concerns the whole cluster.
 func (s *Server) forRole(role token.Role, next http.Handler) http.Handler {
 	return s.unless(func(g *token.Grant) *api.Answer { return g.NeedsWhole(role) }, next)
-}
-
-func (s *Server) forbidsRebuild(g *token.Grant) *api.Answer {
-	return s.tokens.ForbidsRebuild(g, time.Now())
 }
 
 // unless passes on the requests whose grants get no refusal.
