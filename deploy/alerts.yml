@@ -64,6 +64,12 @@ groups:
         annotations:
           summary: The loss of this cluster would now cost more than a few seconds of writes. See the backup's output.
 
+      - alert: WaybillShardsWentBack
+        expr: max(waybill_shards_went_back) > 0
+        labels: {severity: page}
+        annotations:
+          summary: Shards have lost a part of their logs that the backup had read. See `waybill status` and the backup's output.
+
       - alert: WaybillWritesSlow
         expr: histogram_quantile(0.99, sum by (le) (rate(waybill_answer_seconds_bucket{kind="write"}[5m]))) > 0.1
         for: 10m

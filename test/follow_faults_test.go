@@ -311,6 +311,7 @@ func TestFollowingThroughFaultsRestoresWhatClientsWereTold(t *testing.T) {
 	old.destroy()
 	writes := stopLoad()
 	following.kill()
+	require.NotContains(t, following.String(), "gone back", "neither one old disk nor a forced recovery is a loss that nobody knows of")
 	begin(t, nil, "backup", "verify", "--from", archive).succeeds()
 
 	for i, moment := range moments {

@@ -215,6 +215,49 @@ func TestFollowingDoesNotSpliceTwoHistories(t *testing.T) {
 	require.Equal(t, old.export(), fresh.export())
 }
 
+func TestFollowingKeepsAndReportsAHistoryThatTheClusterHasLost(t *testing.T) {
+	effort.SkipUnlessThorough(t)
+	c, archive := start(t, devcluster.Config{Nodes: 1, Shards: 1, Window: shortWindow}), t.TempDir()
+	follow := func() *verb {
+		return begin(t, nil, "backup", "--follow", "--to", archive, "--interval=100ms", "--images-every=500ms", "--keep=1s", c.addr())
+	}
+	c.fill(5)
+	putBack := c.copyDisks()
+	node := c.Node("n1")
+	c.collect(node, "undone")
+	lost, following := c.export(), follow()
+	awaitCut(t, nil, archive, time.Now().Add(clocksDiffer))
+	require.NotContains(t, c.verb(node, "status"), "go back")
+
+	putBack()
+	following.says("1 shards have gone back")
+	cut := regexp.MustCompile(`The cut (\S+) is from before`).FindStringSubmatch(following.String())[1]
+	warns := func() bool { return strings.Contains(c.verb(node, "status"), "Its cut "+cut) }
+	require.Eventually(t, warns, patience, 100*time.Millisecond)
+	_, values := scrape(t, http.DefaultClient, node, "")
+	require.EqualValues(t, 1, values["waybill_shards_went_back"])
+
+	// Only the destination remembers it.
+	following.kill()
+	node.Kill()
+	c.restart(node)
+	following = follow()
+	require.Eventually(t, warns, patience, 100*time.Millisecond)
+	awaitCut(t, nil, archive, time.Now().Add(4*time.Second))
+	fresh := c.another(devcluster.Config{Nodes: 1, Shards: 1})
+	begin(t, nil, "restore", "--from", archive, "--at", cut, "--beside-old", fresh.addr()).succeeds()
+	require.Equal(t, lost, fresh.export())
+
+	kept, err := filepath.Glob(filepath.Join(archive, "*", "follow", "undone", "*"))
+	require.NoError(t, err)
+	require.NoError(t, os.RemoveAll(filepath.Dir(kept[0])))
+	require.Eventually(t, func() bool {
+		_, err := os.Stat(strings.Replace(kept[0], "/undone/", "/cuts/", 1))
+		return err != nil && !warns()
+	}, patience, 100*time.Millisecond)
+	following.kill()
+}
+
 // Any cut must have each follow-up of its writes either done or queued, and no other.
 func TestEveryCutKeepsFollowUpsWithTheirWrites(t *testing.T) {
 	const shards, scanners, cuts = 8, 20, 3

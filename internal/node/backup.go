@@ -211,6 +211,8 @@ func (t *transfer) sendLog() error {
 		switch status := found[i].Status; {
 		case wentBack[at.Shard] || status == longlog.Gone || status == longlog.Rewound:
 			progress[i].Gone = true
+			recovered := max(layout.Generation(at.Shard), found[i].Generation) > at.Generation
+			progress[i].WentBack = !recovered && (wentBack[at.Shard] || status == longlog.Rewound)
 		case status == longlog.Elsewhere:
 			progress[i].Gone = layout.Generation(at.Shard) > at.Generation
 		default:

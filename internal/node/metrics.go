@@ -166,6 +166,7 @@ func (n *Node) collectCluster(m metricSink) {
 	m.gauge("cluster_shards", "Shards in the whole cluster.", uint64(n.catalog.Map().Shards))
 	m.gauge("catalog_member_up", "1 if this node runs a member of the catalog that has reached a majority in the last 15 s.", oneIf(n.catalog.MemberWorks()))
 	m.gauge("catalog_seats", "Members that the catalog should have.", uint64(max(len(n.catalog.State().Seats), placement.SeatsNeeded(n.catalog.Map()))))
+	m.gauge("shards_went_back", "1 while a continuous backup keeps a history that shards of this cluster have lost.", oneIf(n.catalog.Undone() != ""))
 	// A node without the time gives no age, as an age of 0 would silence the alert for all.
 	if cut, now := n.catalog.State().LastCut, n.Now(); now != 0 {
 		m.gauge("backup_age_seconds", "Time since the last cut that a backup has told of, or since 1970 if there is none.", (now-min(cut, now))/1e6)

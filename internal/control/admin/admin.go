@@ -79,6 +79,7 @@ func Handler(c *catalog.Catalog, certificates *revocation.Certificates) http.Han
 	route("POST", "catalog/decide", h.decide)
 	route("GET", "whereabouts", h.whereabouts)
 	route("POST", "backup/saved", h.saved)
+	route("POST", "backup/undone", h.undone)
 	route("POST", "retire", h.retire)
 	route("GET", "uptake", h.uptake)
 	route("POST", "restore/check", h.restoreStep(h.checkRestore))

@@ -100,3 +100,31 @@ func (h *handler) saved(r *http.Request) (any, error) {
 		return nil
 	})
 }
+
+// Undone tells one node that a backup has seen shards go back. Cut is the time of its last cut from before that, or "" once it no longer keeps that.
+type Undone struct {
+	Cluster string `json:"cluster"`
+	Cut     string `json:"cut"`
+}
+
+func (h *handler) undone(r *http.Request) (any, error) {
+	var undone Undone
+	if err := decode(r, &undone); err != nil {
+		return nil, err
+	}
+	if id := h.catalog.State().ID; undone.Cluster != id {
+		return nil, refuse(http.StatusConflict, "this is cluster %s, and not %s", id, undone.Cluster)
+	}
+	h.catalog.NoteUndone(undone.Cut)
+	return struct{}{}, nil
+}
+
+// wentBack returns the problem of which a backup has told, or "".
+func (h *handler) wentBack() string {
+	cut := h.catalog.Undone()
+	if cut == "" {
+		return ""
+	}
+	return "the backup has seen shards go back, so acknowledged writes may be lost. Its cut " + cut +
+		" is from before that. See its output, and delete its folder follow/undone once you have what you need"
+}

@@ -118,7 +118,10 @@ func (h *handler) status(r *http.Request) (any, error) {
 		seen = seen.FilledFrom(first)
 	}
 	status := sumUp(state, seen, health)
-	if problem := h.otherCatalogs(r.Context(), state, seen); problem != "" {
+	for _, problem := range []string{h.otherCatalogs(r.Context(), state, seen), h.wentBack()} {
+		if problem == "" {
+			continue
+		}
 		status.Problems = append(status.Problems, problem)
 		if status.Health == Healthy {
 			status.Health = Degraded

@@ -66,6 +66,9 @@ func (t *taker) followLogs(ctx context.Context, patience time.Duration) (more bo
 	if p.save(ctx, p.runs); p.failure != nil {
 		return false, destination(p.failure)
 	}
+	if err := p.keepUndone(ctx); err != nil {
+		return false, destination(err)
+	}
 	more, late := p.advance(cursors)
 	if len(late) > 0 {
 		if p.trouble == nil {

@@ -8,6 +8,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -73,6 +74,8 @@ type taker struct {
 	tokenKeys    []string
 	certificates pki.Certificates
 	tokenless    bool
+	// foundUndone is set from when a pass has seen shards go back until keepWarning has noticed.
+	foundUndone atomic.Bool
 
 	mu       sync.Mutex
 	limiters map[cluster.NodeID]*rate.Limiter
@@ -255,6 +258,7 @@ func (t *taker) lead(ctx context.Context, beside *errgroup.Group) error {
 		beside.Go(func() error { return t.keepChecking(ctx, listing) })
 		beside.Go(func() error { return t.keepChecking(ctx, reading) })
 		beside.Go(func() error { return t.keepTelling(ctx) })
+		beside.Go(func() error { return t.keepWarning(ctx) })
 	}
 	beside.Go(func() error { return t.keepLead(ctx) })
 	return t.makeCuts(ctx)

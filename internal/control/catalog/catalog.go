@@ -97,6 +97,7 @@ type Catalog struct {
 	refutedRevision atomic.Uint64
 	// dispute is changed only under mu.
 	dispute atomic.Pointer[dispute]
+	undone  atomic.Pointer[undone]
 
 	mu struct {
 		sync.Mutex

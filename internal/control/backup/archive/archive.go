@@ -5,6 +5,7 @@
 //	CLUSTER/SERIES/saved/CUT-NEEDS-HASH   an empty receipt for the last manifest, by which its loss shows
 //	CLUSTER/SERIES/offers/STAMP-HASH      an image that no manifest lists yet
 //	CLUSTER/SERIES/marks/NAME             an empty object, by which workers know that they share the destination
+//	CLUSTER/SERIES/undone/CUT-NEEDS-HASH  an empty object that keeps the last cut from before a shard went back
 //	CLUSTER/SERIES/bookmark               how far --follow has read the series back (readback.go)
 //
 // A series stands alone. A single backup makes one with one cut, and --follow adds to the one

@@ -7,7 +7,7 @@ import (
 	"sync"
 )
 
-// Needs returns the earliest stamp that is needed to restore any time in the last so many microseconds before the latest cut.
+// Needs returns the earliest stamp that is needed to restore any time in the last so many microseconds before the latest cut, and any cut that is Undone.
 func (s Series) Needs(ctx context.Context, span uint64) (needs uint64, err error) {
 	cuts, err := s.Cuts(ctx)
 	if err != nil || len(cuts) == 0 {
@@ -25,6 +25,12 @@ func (s Series) Needs(ctx context.Context, span uint64) (needs uint64, err error
 		if needs = min(needs, c.Needs); latest.Time-c.Time >= span {
 			break
 		}
+	}
+	undone, err := s.Undone(ctx)
+	if err != nil {
+		return 0, err
+	} else if undone.Time != 0 {
+		needs = min(needs, undone.Needs)
 	}
 	return needs, nil
 }

@@ -117,6 +117,8 @@ type LogHead struct {
 type Progress struct {
 	// Gone means that this replica will never supply the next entry.
 	Gone bool `json:"gone,omitempty"`
+	// WentBack means that this is because the shard has lost entries before the cursor, and not in a forced recovery.
+	WentBack bool `json:"went_back,omitempty"`
 	// Count is how many entries follow, and Time the latest shard time among them, or 0.
 	Count int    `json:"count,omitempty"`
 	Time  uint64 `json:"time,omitempty"`
