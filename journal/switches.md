@@ -25,7 +25,8 @@ The switches that are left trade one good thing for another, and only their user
 | `config set trust-disks on` (format 9) | A rebooted machine waits for no dead peer | A disk that is put back then loses writes | [Trusted disks](trusted-disks.md) |
 | `shard recover --old-disks-wiped` (format 9) | A recovery where disks were trusted | Lost disks that boot again would serve | [Trusted disks](trusted-disks.md) |
 | `shard recover --drop-in-doubt` | No refused write turns out applied | Most writes in doubt were acknowledged | [The bug](bugs/recovery-applies-a-refused-write.md) |
-| `restore --beside-old` | A rehearsal beside the live cluster | An id could apply in both | [The bug](bugs/old-cluster-serves-after-restore.md) |
+| `restore --rehearsal` | A trial whose revocations no later restore takes | A real successor's revoked tokens could work again | [The bug](bugs/restore-takes-a-rehearsals-revocations.md) |
+| `restore --beside-old` | A restore beside the live cluster | An id could apply in both | [The bug](bugs/old-cluster-serves-after-restore.md) |
 | `restore --forget-outcomes` | A shorter window or `--keep-outcomes` | Writes in doubt may stay so | [The bug](bugs/restore-forgets-outcomes.md) |
 | `node do-without --accept-loss` | Rebooted nodes serve without a dead peer | Writes may be lost if a disk has gone back | [Old disks](old-disks.md#the-rule) |
 | `node do-without --down` | The same, if the peer's machine gives no answer | It may only be paused or cut off | [The bug](bugs/do-without-always-needs-anyway.md) |

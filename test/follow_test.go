@@ -245,7 +245,7 @@ func TestFollowingKeepsAndReportsAHistoryThatTheClusterHasLost(t *testing.T) {
 	require.Eventually(t, warns, patience, 100*time.Millisecond)
 	awaitCut(t, nil, archive, time.Now().Add(4*time.Second))
 	fresh := c.another(devcluster.Config{Nodes: 1, Shards: 1})
-	begin(t, nil, "restore", "--from", archive, "--at", cut, "--beside-old", fresh.addr()).succeeds()
+	begin(t, nil, "restore", "--from", archive, "--at", cut, "--rehearsal", fresh.addr()).succeeds()
 	require.Equal(t, lost, fresh.export())
 
 	kept, err := filepath.Glob(filepath.Join(archive, "*", "follow", "undone", "*"))

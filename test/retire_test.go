@@ -3,6 +3,7 @@ package test
 import (
 	"io"
 	"net/http"
+	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -169,4 +170,38 @@ func TestAnImportIntoARetiredClusterIsRefused(t *testing.T) {
 	c := start(t, devcluster.Config{Nodes: 1, Shards: 1})
 	begin(t, nil, "retire", c.whereabouts().Cluster, c.addr()).succeeds()
 	begin(t, nil, "import", "-", c.addr()).fails("import into the cluster that took its place")
+}
+
+func TestTheOldClustersBackupRetiresItAfterARealRestoreOnly(t *testing.T) {
+	effort.SkipUnlessThorough(t)
+	config := devcluster.Config{Nodes: 1, Shards: 1, Window: shortWindow}
+	old, archive := start(t, config), t.TempDir()
+	node := old.Node("n1")
+	old.collect(node, parcel)
+	follow := func() *verb {
+		following := begin(t, nil, "backup", "--follow", "--to", archive, "--interval=100ms", old.addr())
+		for range 3 {
+			awaitCut(t, nil, archive, time.Now().Add(clocksDiffer))
+		}
+		return following
+	}
+	words := func() []string {
+		found, _ := filepath.Glob(filepath.Join(archive, "*", "follow", "replaced-by", "*"))
+		return found
+	}
+	follow().kill()
+	node.Kill()
+	begin(t, replacing, "restore", "--from", archive, "--rehearsal", old.another(config).addr()).succeeds()
+	require.Empty(t, words())
+
+	begin(t, replacing, "restore", "--from", archive, old.another(config).addr()).succeeds()
+	old.restart(node)
+	following := begin(t, nil, "backup", "--follow", "--to", archive, "--interval=100ms", old.addr())
+	following.says("it is now retired")
+	require.Eventually(t, func() bool { return try(node, "/v1/record?key="+parcel, nil).Outcome == "UNKNOWN" && len(words()) == 0 }, patience, 50*time.Millisecond)
+	require.True(t, old.whereabouts().Retired)
+
+	begin(t, nil, "retire", old.whereabouts().Cluster, "--undo", old.addr()).succeeds()
+	old.collect(node, parcel)
+	following.kill()
 }

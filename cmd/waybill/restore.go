@@ -26,15 +26,19 @@ func newRestoreCommand() *cobra.Command {
 	keyFlag(cmd, &config.Key)
 	flags.StringVar(&config.Cluster, "cluster", "", "the `id` of the cluster to restore, if there are backups of several")
 	flags.StringVar(&config.Scratch, "scratch", "", "a `directory` with room for the log since the oldest image (default the system's)")
-	// This lets a rehearsal, or a look at an earlier time, run beside the live cluster. It is off because an id that goes to both
+	// This lets a look at an earlier time run beside the live cluster. It is off because an id that goes to both
 	// clusters can apply in both. Give it if no client will write to the restored one: journal/switches.md.
 	beside := flags.Bool("beside-old", false, "go on although the old cluster may run; safe if it does not, or if no client will write to the restored one")
+	// This keeps a trial's revocations from later restores. It is off because a real cluster's revoked tokens would then work again.
+	// Give it if the restored cluster will be thrown away: journal/bugs/restore-takes-a-rehearsals-revocations.md.
+	flags.BoolVar(&config.Rehearsal, "rehearsal", false, "as --beside-old, and state that the restored cluster will never take the old one's place")
+	_ = flags.SetAnnotation("rehearsal", onlyTyped, nil) // It fails only for an unknown flag.
 	// This is the one way to a shorter window or --keep-outcomes. It is off because writes that are in doubt
 	// may then stay so for good. Give it if every client has settled its writes: journal/switches.md.
 	flags.BoolVar(&config.ForgetOutcomes, "forget-outcomes", false, "go on although this cluster has a shorter --window or --keep-outcomes than the old one")
 	wasAheadFlag(cmd, &config.WasAhead)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
-		config.Replaces = !*beside
+		config.Replaces = !*beside && !config.Rehearsal
 		if config.From, err = bucket.Open(*from); err != nil {
 			return usageError(cmd, fmt.Errorf("--from: %w", err))
 		}

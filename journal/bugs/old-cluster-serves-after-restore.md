@@ -1,6 +1,6 @@
 # old-cluster-serves-after-restore
 
-**State.** Fixed for an old cluster that the restore reaches. Open for one that is off or out of reach and comes back later, where no fix is possible.
+**State.** Fixed for an old cluster that the restore reaches. Open for one that is off or out of reach and comes back later, until its continuous backup has retired it. No fix is possible for the seconds before that, or without such a backup.
 
 **Verdict** of [the independent check](../proofs.md). The two histories hold in any format. The old nodes receive no packet in either, so a new message or record can't reach them.
 They could only depend on something outside the cluster, or on an operator, at every start. The table below has both.
@@ -19,6 +19,13 @@ A restore never closes the old cluster by itself: one that it reaches is most of
 
 **Cost.** A restore beside the running cluster now needs that flag. Addresses that are silent cost up to 8 s for each 256. `retire` needs format 4, and the catalog.
 Backups of 1.0.0 have no addresses, so their old cluster is not looked for.
+
+**Second fix.** The old cluster's continuous backup shares the destination with the restore. So once the new cluster is open, the restore leaves an empty object there, and that backup, which looks every five seconds, retires the old cluster (`backup/succession.go`).
+It then deletes the object, so that `retire --undo` lasts. It goes on making cuts, which keep what the old cluster took meanwhile.
+
+A rehearsal must never close the live cluster. So a restore leaves no word with `--rehearsal` or `--beside-old`, nor unless the backup has plainly stopped: it made no cut during the restore, and is three of its intervals late.
+Nor does it if it saw the old cluster retired, as that may be undone on purpose. What remains is a rehearsal with neither flag, which can write to the destination, reaches no live node, and runs while the backup is down.
+That is the same as a real restore, and against the manual's first step. It costs the live cluster an outage until `retire --undo`, and no data.
 
 **What can't be fixed.** These two histories are the same to the old cluster:
 
@@ -39,5 +46,5 @@ The operator must keep the old machines off, or clients away from them.
 A second look found one more way: every loss of power waits for an operator's word that no restore was made. That turns a common fault into an outage, and only moves the same duty to that word.
 A lineage in an id can't help an id that was made before the restore, as the script's is.
 
-**Test.** `TestARestoreTakesThePlaceOnlyOfAClusterThatServesNoMore`, `TestARestoreStaysClosedIfTheOldClusterComesBack` and `TestRetiringNamesTheNodesThatMayNotKnow` in `test`.
+**Test.** `TestARestoreTakesThePlaceOnlyOfAClusterThatServesNoMore`, `TestARestoreStaysClosedIfTheOldClusterComesBack`, `TestTheOldClustersBackupRetiresItAfterARealRestoreOnly` and `TestRetiringNamesTheNodesThatMayNotKnow` in `test`.
 `test/known/old-cluster-serves-after-restore` plays the second history, and is expected to fail.

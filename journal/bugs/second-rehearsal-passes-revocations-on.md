@@ -1,6 +1,6 @@
 # second-rehearsal-passes-revocations-on
 
-**State.** Open, as a case of [restore-takes-a-rehearsals-revocations](restore-takes-a-rehearsals-revocations.md).
+**State.** Fixed, as a case of [restore-takes-a-rehearsals-revocations](restore-takes-a-rehearsals-revocations.md).
 
 **Found by** an independent test of [the attempt to leave out rehearsals](restore-takes-a-rehearsals-revocations.md).
 
@@ -8,6 +8,6 @@
 
 **Cause.** The second had inherited the list, and counted as a successor.
 
-**What is left.** The attempt is undone, and its wrong message with it. The lists of both rehearsals are taken. A later fix must leave out all that descends from one.
+**Fix.** Each rehearsal is stated to be one, and a restore passes over each.
 
 **Test.** That of the wider bug.

@@ -36,6 +36,8 @@ type RestoreConfig struct {
 	WasAhead *time.Duration
 	// Replaces has the restore fail if the old cluster may still serve.
 	Replaces bool
+	// Rehearsal is the operator's word that the restored cluster will never take the old one's place.
+	Rehearsal bool
 	// ForgetOutcomes lets the cluster keep outcomes for less long than the old one did.
 	ForgetOutcomes bool
 }
@@ -45,6 +47,9 @@ type restorer struct {
 	cluster *remote
 	plan    *archive.Plan
 	origin  admin.Origin
+	began   time.Time
+	// sawRetired is set once a node of the old cluster has said that it is retired.
+	sawRetired atomic.Bool
 	// revoked has all that the old cluster is known to have revoked, up to the time revokedAt. That is 0 if nothing is known.
 	revoked   revocation.Entries
 	revokedAt uint64
@@ -82,7 +87,7 @@ func Restore(ctx context.Context, config RestoreConfig) (Summary, error) {
 		return Summary{}, err
 	}
 	defer cluster.close()
-	r := &restorer{RestoreConfig: config, cluster: cluster, meter: newMeter(), checked: newMeter(), quit: func() {}}
+	r := &restorer{RestoreConfig: config, cluster: cluster, began: time.Now(), meter: newMeter(), checked: newMeter(), quit: func() {}}
 	defer func() { r.quit() }()
 	r.show(func() string { return "finding the cut" })
 	defer showProgress(r.Say, func() string { return (*r.stage.Load())() })()
@@ -90,6 +95,7 @@ func Restore(ctx context.Context, config RestoreConfig) (Summary, error) {
 		return Summary{}, fmt.Errorf("%w\nThe cluster was not changed", err)
 	}
 
+	r.noteRehearsal(ctx)
 	if err := r.revokeAgain(ctx); err != nil {
 		return Summary{}, fmt.Errorf("revoking the tokens that the old cluster had revoked: %w", err)
 	}
@@ -114,6 +120,7 @@ func Restore(ctx context.Context, config RestoreConfig) (Summary, error) {
 	if err := r.stepWithSettings(ctx, "open"); err != nil {
 		return summary, err
 	}
+	r.noteReplaced(ctx)
 	if err := errors.Join(r.awaitService(ctx), r.revoke(ctx, r.revokeLast.Revocations())); err != nil {
 		return summary, fmt.Errorf("the cluster is restored and open, but: %w", err)
 	}

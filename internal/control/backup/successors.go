@@ -8,6 +8,7 @@ import (
 )
 
 // readSuccessors finds the latest manifests of the clusters that descend from one by restores. To go back behind a restore undoes none of their revocations.
+// It leaves out rehearsals, but not a real restore of one.
 func (r *restorer) readSuccessors(ctx context.Context, cluster string) error {
 	all, err := allSeries(ctx, r.From, r.Key, func(string) {})
 	if err != nil {
@@ -27,7 +28,13 @@ func (r *restorer) readSuccessors(ctx context.Context, cluster string) error {
 	}
 	for sources := []string{cluster}; len(sources) > 0; sources = sources[1:] {
 		for _, m := range bySource[sources[0]] {
-			sources, r.successors = append(sources, m.Cluster), append(r.successors, m)
+			sources = append(sources, m.Cluster)
+			// One that can't be told counts, as it is worse to let a stolen token work again.
+			if rehearsal, _ := archive.IsRehearsal(ctx, r.From, m.Cluster); rehearsal {
+				r.Say(fmt.Sprintf("passing over cluster %s and what it has revoked, as it was a rehearsal", m.Cluster))
+				continue
+			}
+			r.successors = append(r.successors, m)
 			r.certificates = r.certificates.With(m.RevokedCertificates)
 		}
 		delete(bySource, sources[0])

@@ -259,6 +259,7 @@ func (t *taker) lead(ctx context.Context, beside *errgroup.Group) error {
 		beside.Go(func() error { return t.keepChecking(ctx, reading) })
 		beside.Go(func() error { return t.keepTelling(ctx) })
 		beside.Go(func() error { return t.keepWarning(ctx) })
+		beside.Go(func() error { return t.keepHeedingRestores(ctx) })
 	}
 	beside.Go(func() error { return t.keepLead(ctx) })
 	return t.makeCuts(ctx)

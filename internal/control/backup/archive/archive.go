@@ -6,6 +6,8 @@
 //	CLUSTER/SERIES/offers/STAMP-HASH      an image that no manifest lists yet
 //	CLUSTER/SERIES/marks/NAME             an empty object, by which workers know that they share the destination
 //	CLUSTER/SERIES/undone/CUT-NEEDS-HASH  an empty object that keeps the last cut from before a shard went back
+//	CLUSTER/SERIES/replaced-by/CLUSTER    an empty object, by which a restore has --follow retire its cluster
+//	CLUSTER/rehearsal                     an empty object, if that cluster was restored as a rehearsal
 //	CLUSTER/SERIES/bookmark               how far --follow has read the series back (readback.go)
 //
 // A series stands alone. A single backup makes one with one cut, and --follow adds to the one
