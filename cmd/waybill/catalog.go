@@ -48,6 +48,7 @@ func newCatalogRebuildCommand() *cobra.Command {
 	// This joins two catalogs that have both taken edits. It is off because the edits of one are lost.
 	// Give it when you know which catalog to keep: journal/operator-moves-catalogs.md.
 	accept := cmd.Flags().Bool("accept-loss", false, "move nodes to this working catalog even if it lacks edits of theirs")
+	_ = cmd.Flags().SetAnnotation("accept-loss", onlyTyped, nil) // It fails only for an unknown flag.
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		rebuild := client.RebuildCatalog
 		if *accept {

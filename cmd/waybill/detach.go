@@ -24,6 +24,7 @@ func newDetachCommand() *cobra.Command {
 	// This takes a snapshot of a volume, whose files look like the original's. It is off because a real node's directory would be
 	// lost to its cluster. Give it when you know that the directory is a copy: journal/operator-moves-catalogs.md.
 	anyway := cmd.Flags().Bool("anyway", false, "go on if nothing shows that a directory is a copy, as with a snapshot of a volume")
+	_ = cmd.Flags().SetAnnotation("anyway", onlyTyped, nil) // It fails only for an unknown flag.
 	cmd.RunE = func(cmd *cobra.Command, dirs []string) error {
 		if len(dirs) == 0 {
 			return usageError(cmd, errors.New("name the copied directories"))

@@ -28,6 +28,7 @@ func newShardRecoverCommand() *cobra.Command {
 	// This brings back a shard that has lost its majority. It is off because acknowledged writes may be lost for
 	// good. Give it only when the missing disks will never return: journal/backup.md.
 	accept := cmd.Flags().Bool("accept-loss", false, "do it, and give up what the survivors lack")
+	_ = cmd.Flags().SetAnnotation("accept-loss", onlyTyped, nil) // It fails only for an unknown flag.
 	// This keeps a write that was refused from turning out applied. It is off because most writes in doubt were acknowledged.
 	// Give it if the survivor was cut off while the lost disks went on: journal/bugs/recovery-applies-a-refused-write.md.
 	drop := cmd.Flags().Bool("drop-in-doubt", false, "also give up the writes that no survivor knows to have committed")

@@ -22,6 +22,7 @@ func newSalvageCommand() *cobra.Command {
 	// This brings back data whose log has lost its end. It is off because acknowledged writes are lost, with no
 	// further question, if two of a shard's three nodes come back so. Give it when the other disks are no better: journal/last-copies.md.
 	accept := cmd.Flags().Bool("accept-loss", false, "go on even if the log can be read only in part, or the data is old")
+	_ = cmd.Flags().SetAnnotation("accept-loss", onlyTyped, nil) // It fails only for an unknown flag.
 	// This salvages a node that has been given replicas since. It is off because those may be the last copies of later writes.
 	// Give it once their shards serve without this node: journal/bugs/salvage-replaces-newer-data.md.
 	replace := cmd.Flags().Bool("replace-newer", false, "go on even if the node has replicas, and set those aside")
