@@ -40,8 +40,9 @@ We also designed an answer that frees the lock of an earlier term without a comm
 **Busy locks.** A delivery that waits for a lock keeps writes off its other records, if they are younger than all that hold locks there. It never waits for a write that it keeps out, so there is no deadlock.
 One client's writes that are held in order do the same. To let a delivery end younger locks would have starved writes with several parts.
 
-**Lasting locks.** From format 10 on, the target keeps the follow-up as a private record, and applies it once the record is free.
-At first all of them applied in the entry that ended the lock, but the simulator showed that this broke the bound on pending bytes. We found no safe way in format 9:
+**Any lock.** From format 10 on, the target keeps a follow-up that meets a lock as a private record, and applies it once the record is free.
+At first it did so only for a lock that was a second old. But a write with a lock may be waiting for a trail, and so for that very line. A recorded run with hot records then had waits of 30 s, and without that second 1.9 s.
+At first, too, all of them applied in the entry that ended the lock, but the simulator showed that this broke the bound on pending bytes. We found no safe way in format 9:
 
 - If the source moved the follow-up to the back of its line, a late copy of the first delivery could apply it too.
 - If the target queued it to itself, an owner of 1.4.0 would let later follow-ups for that key pass it.

@@ -8,8 +8,8 @@
 
 **Cause.** A target did its line in order, and stopped at a locked record.
 
-**Fix.** The target keeps a follow-up behind a lock that has lasted a second, and goes on. It applies once the record is free. A node of format 9 would not find such a follow-up. [The journal](../locks-by-evidence.md#follow-ups-and-locks) has the two ways without a format that we rejected. In any format, `waybill status` now names the shards of such locks.
+**Fix.** The target keeps a follow-up behind its lock, and goes on. It applies once the record is free. A node of format 9 would not find such a follow-up. [The journal](../locks-by-evidence.md#follow-ups-and-locks) has the two ways without a format that we rejected. In any format, `waybill status` now names the shards of such locks.
 
-**Cost.** A shard keeps 1 MiB of those follow-ups, and one record half of that, which is about 4,000 small ones. Beyond that the line waits as before.
+**Cost.** A follow-up that meets a lock is logged twice. A shard keeps 1 MiB of those follow-ups, and one record half of that, which is about 4,000 small ones. Beyond that the line waits as before.
 
-**Test.** `TestAFollowUpWaitsBehindALastingLockAndItsLineGoesOn` in `owner`, and `TestSeedsWithPartsInTheDraftFormat` in the simulator. `test/known/dead-home-stops-healthy-shards` shows it in format 9.
+**Test.** `TestAFollowUpWaitsBehindALockAndItsLineGoesOn` in `owner`, and `TestSeedsWithPartsInTheDraftFormat` in the simulator. `test/known/dead-home-stops-healthy-shards` shows it in format 9.

@@ -33,7 +33,7 @@
 // While a record is locked, writes and follow-ups to it wait, and it is not erased. A strong read waits
 // until the end is applied, because the write may already show in another record.
 //
-// From format 10 on, a follow-up waits behind a lock that has lasted, and not in its line (Deferred). And a write with a follow-up
+// From format 10 on, a follow-up waits behind a lock, and not in its line (Deferred). And a write with a follow-up
 // waits while an earlier write to one of its records, from another home, has a follow-up for the same key on its way (Trail).
 //
 // Shard times rise from lock to decision to commit. So a backup's cut has the locks of every write that it has decided,

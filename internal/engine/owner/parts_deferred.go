@@ -71,21 +71,25 @@ func (ds *deferrals) charge(list *deferredList, d deferred, sign int) {
 	list.weight, ds.weight, ds.count = list.weight+weight, ds.weight+weight, ds.count+sign
 }
 
-// concerns reports whether a follow-up for a record must be deferred.
+// concerns reports whether a follow-up for a record must be deferred. It does not wait even for a new lock,
+// as the write that has the lock may itself be waiting for this line: see parts_trails.go.
 func (ds *deferrals) concerns(keyHash uint64) bool {
 	o := ds.owner
-	held := o.parts.locks.on(keyHash)
-	return ds.byRecord[keyHash] != nil || held != nil && o.env.Formats.Uses(cluster.Format10) && o.isOverdue(held.since)
+	return ds.byRecord[keyHash] != nil || o.parts.locks.on(keyHash) != nil && o.env.Formats.Uses(cluster.Format10)
 }
 
-// add defers one in the open entry. Each record may have as much room as is still free. If there is none, the task is answered.
+// add defers one in the open entry. Each record may have as much room as is still free. If there is none, the task waits or is answered.
 func (ds *deferrals) add(t *task, source uint32, encoded []byte, queued *api.Plain, keyHash uint64) (done bool) {
 	o, place, weight := ds.owner, 0, 0
 	if list := ds.byRecord[keyHash]; list != nil {
 		place, weight = list.items[len(list.items)-1].Place+1, list.weight
 	}
 	if o.env.Limits.Reached(limit.QueueMemory, ds.weight+weight) {
-		o.answer(t, lockedAnswer("too many follow-ups are waiting for locks"))
+		if held := o.parts.locks.on(keyHash); held != nil {
+			o.parts.locks.awaitEnd(t, held)
+		} else {
+			o.answer(t, lockedAnswer("too many follow-ups are waiting for locks"))
+		}
 		return false
 	}
 	o.noteFollowUp(source, queued.Client, queued.Seq)

@@ -207,13 +207,12 @@ func TestAClientsWritesInOrderWaitForOneLockOnEachOfTheirRecords(t *testing.T) {
 	})
 }
 
-func TestAFollowUpWaitsBehindALastingLockAndItsLineGoesOn(t *testing.T) {
+func TestAFollowUpWaitsBehindALockAndItsLineGoesOn(t *testing.T) {
 	r := newPartsRig(t)
 	r.env.Formats.InUse = cluster.Format10
 	prepare := prepareBy(1, keyA)
 	prepare.Prepare.FollowUp.Ops = []*api.Op{client.AddWithin("bags", 1, 0, 1)}
 	r.finished(r.deliver(prepare))
-	r.wait(time.Second)
 	require.NotNil(t, r.finished(r.deliver(followUpsTo(keyA, keyB, keyA))).response.GetDelivered())
 	require.EqualValues(t, 1, r.bagsIn(keyB))
 
