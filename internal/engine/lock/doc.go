@@ -25,6 +25,7 @@
 //     attempt that is alive, unless the attempt is waiting behind an older write elsewhere.
 //  9. Only an end removes a lock. An attempt lives until it is decided, a prepare is refused, or its home loses its term.
 //     It needs no client meanwhile. A prepare that must wait is renewed at each tick, and its shard answers the copy before.
+//
 // 10. An attempt whose shard leaves those unanswered gives up its locks in all others. Later attempts prepare there first and alone.
 // 11. Prepares wait for a record by age. If that record has no place left, the youngest is told when to come back.
 //
