@@ -35,7 +35,10 @@ commits later. That case is the chore's own check's, and the scrub's.
 | The scrub's pointers | 630 to 690 |
 
 So a refill takes 9% more processor time. A start must now decode the store, at about 185 MB a second on each of up to four cores, before the node counts as ready.
-It serves meanwhile. The time is spread evenly over decoding, merging and reading, so there was no quick gain. No check is on a write's path.
+It serves meanwhile. The time is spread evenly over decoding, merging and reading, so there was no quick gain.
+
+No check is on a write's path. At 10,000 writes a second on four shared cores, three runs of the main job took 113 to 119 µs of CPU a write, and three of 1.4.0 took 116 to 122.
+None had a wrong answer, and the run that was audited was clean.
 
 ## A hole costs only its shard
 
@@ -66,6 +69,9 @@ These hold for bad blocks too.
 - A node of 1.4.0 that is asked for a harmed shard still sets its whole store aside. If it had the only sound copy of another shard, that one needs `salvage`.
 - If the only sound replica is further behind than the long log reaches, it mends nobody. A forced recovery then starts from it, and says from when writes may be missing.
 - A recovery takes one harmed copy. It does not look for that copy's missing events in the others.
+- A rebooted replica does not wait for entries that only a lost one has logged, as it takes that for the one bad disk (`reached` in `shard/inquiry.go`). If its own disk was put back as well,
+  a write that only those two had is lost. That rule is older than this work. The simulator met it in one of 2,000 seeds in which a fifth of all starts lost their replicas, and found no other wrong answer there.
+  Now that a lost replica can be mended without an owner, the rule could probably go.
 
 ## Tests that see this kind
 
@@ -83,6 +89,11 @@ store's files, and the tests of real nodes build them so. `TestACheckpointReadsN
 
 A node now mends a hole by itself, which would hide one from an audit. So a drill fails if any node's log names one. The drills' own load still has no large trims,
 and they do not read every replica. The simulator still never switches tasks within a commit, as the store's lock is a real one. Its scrubs do follow pointers.
+
+With the fixes, the three tests of `trims_test.go` made 200 refills, 50 restores and 60 forced recoveries. `strace` delayed each start's manifest syncs by 0 to 300 ms.
+After each round every event was read from every replica, and no node met a hole. They found no other bug of the store. A drill of 90 s with invariants passed too.
+
+In another run 1.4.0 itself harmed 12 of 16 shards on one node and 10 on another, eight of them on both. The cluster mended itself in a node-by-node upgrade, within seconds of each start.
 
 ## Sweeps on a full disk
 

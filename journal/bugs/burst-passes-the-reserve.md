@@ -20,3 +20,6 @@ That was not traced. A likely cause is that a follower takes one whole message w
 
 **Tests.** `TestOwnerLogsNoMoreOfABurstThanFits` and `TestRefusalNamesTheDiskWhenAllAreFull` in the simulator. `TestNodeRunsOnWhenABurstFillsItsDisk` in `test` has real nodes, but a burst there seldom overruns the disk even without the fix.
 `test/known/burst-passes-the-reserve` is expected to fail. With writes of 256 kB, in 21 runs of 21, a node left between 104 and 1,464 kB of its reserve of 2,048. With writes of 8 kB it left 1,828.
+
+**Tried since.** A follower refused any message of over a quarter of its room, where it now takes one of any size. The script still left 1,208 kB, in both of two runs, just as without the change.
+So that message is not the whole cause. Three of the simulator's seeds with full disks also stopped mending.
