@@ -124,7 +124,7 @@ var plantedDiskBugs = []plantedBug{
 		old:  "return Forked\n}", new: "return Behind\n}",
 	},
 	{
-		name: "fork-heeded", breaks: Liveness, script: "TestCopyOfAStoppedNodeStopsNobody",
+		name: "fork-heeded", breaks: Liveness, script: "TestCopyOfAStoppedNodeStopsNobody", maskedByPast: true,
 		file: "storage/identity/judge.go",
 		old:  "return Forked\n}", new: "return Sound\n}",
 	},
