@@ -50,6 +50,14 @@ func TestAnImportThatTheLastReleaseBeganFinishesOnce(t *testing.T) {
 	require.Contains(t, said, fmt.Sprintf("created %d records, ", count))
 	require.NotContains(t, said, "left out")
 	require.Len(t, exportedLines(t, c.addr()), count-1)
+
+	// That release dropped the spaces before an event, and so gave this file another name.
+	spaced := []string{"import", fileWith(t, "key,cents,scans\nspent,500,\nkept,500,  indented\n"), "--histories=scans", c.addr()}
+	require.NoError(t, exec.CommandContext(t.Context(), old, spaced...).Run())
+	_, err = c.library("till").Write(t.Context(), "spent", client.Delete("cents"))
+	require.NoError(t, err)
+	begin(t, nil, spaced...).succeeds()
+	require.Empty(t, exportedLines(t, c.addr(), "--prefix=spent"))
 }
 
 func TestAnUnfinishedHistoryMovesToAnotherClusterAndIsFinishedThere(t *testing.T) {

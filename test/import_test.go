@@ -102,8 +102,8 @@ func requireImportedDeadlines(t *testing.T, library *client.Client, prefix strin
 func TestAnImportFinishesAHistoryThatItHadBegun(t *testing.T) {
 	const events = 20_000
 	c := start(t, devcluster.Config{Shards: 1})
-	library, lines := c.library("scanner"), []string{parcelLine("gone", 1), parcelLine("taken", 1), parcelLine("long", events)}
-	_, err := library.Write(t.Context(), "taken", client.Add("cents", 1))
+	library, lines := c.library("scanner"), []string{parcelLine("gone", 1), parcelLine("held", 1), parcelLine("long", events)}
+	_, err := library.Write(t.Context(), "held", client.Add("cents", 1))
 	require.NoError(t, err)
 	began := time.Now()
 	c.importPartly(lines, 5)
@@ -135,7 +135,7 @@ func TestAnImportFinishesAHistoryThatItHadBegun(t *testing.T) {
 	require.GreaterOrEqual(t, deadline, begun.ExpiresAt)
 	require.LessOrEqual(t, deadline, begun.ExpiresAt+uint64(time.Since(began).Microseconds()))
 	long := strings.Replace(lines[2], fmt.Sprint(parcelDeadline), fmt.Sprint(deadline), 1)
-	want := []string{strings.Replace(long, "4000", "4001", 1), `{"key":"taken","counters":{"cents":"1"}}` + "\n"}
+	want := []string{strings.Replace(long, "4000", "4001", 1), `{"key":"held","counters":{"cents":"1"}}` + "\n"}
 	// With each event on a line of its own, a failure shows which one differs.
 	spread := func(lines []string) string { return strings.ReplaceAll(strings.Join(lines, ""), "},{", "},\n{") }
 	require.Equal(t, spread(want), spread(exportedLines(t, c.addr())))
@@ -145,7 +145,7 @@ func TestAnImportFinishesAHistoryThatItHadBegun(t *testing.T) {
 
 	// Under another label the file is new, so it creates the deleted record again.
 	said = begin(t, nil, "import", file, "--label=again", c.addr()).succeeds()
-	require.Contains(t, said, `line 2: "taken" exists already`)
+	require.Contains(t, said, `line 2: "held" exists already`)
 	require.Contains(t, said, "created 1 records\nleft out 2 records")
 	require.Equal(t, lines[:1], exportedLines(t, c.addr(), "--prefix=gone"))
 
@@ -175,7 +175,8 @@ func TestAnImportOutlastsKillsUnderLoad(t *testing.T) {
 	})
 	defer stopLoad()
 	began := time.Now()
-	c.importPartly(lines, 18)
+	c.importPartly(lines, 80)
+	require.NotEmpty(t, exportedLines(t, c.addr(), "--prefix=imported/"))
 	killed := begin(t, nil, "import", file, c.addr())
 	killed.says("not of one moment") // It has read the file, and now sends.
 	racers := []*verb{begin(t, nil, "import", file, c.addr()), begin(t, nil, "import", file, c.addr())}

@@ -36,7 +36,7 @@ func newImportCommand() *cobra.Command {
 	flags.BoolVar(&options.NoFinalNewline, "no-final-newline", false, "take the last line of CSV for whole although it has no line break")
 	flags.BoolVar(&config.DryRun, "dry-run", false, "only check the file, and say how it is understood")
 	flags.StringVar(&config.Label, "label", "", "a `text` that makes this a new import of a file that was imported before")
-	flags.StringVar(&config.Scratch, "scratch", "", "a `directory` with room for the file (default the system's)")
+	flags.StringVar(&config.Scratch, "scratch", "", "a `directory` with room for the file, twice over if --histories is given (default the system's)")
 	asJSON := flags.Bool("json", false, "print JSON")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if config.File = cmd.InOrStdin(); args[0] != "-" {

@@ -15,6 +15,6 @@ To print a cut in a fixed order would have mended only this pipe, and not a sort
 
 **Cost.** Each shard takes one more request, and the command reads each piece from its temporary file by itself.
 
-**What is left.** An import that 1.4.0 began is recognized only in the order that it had then, and only if its events have no leading spaces. Its name has no trace of anything else.
+**What is left.** An import that 1.4.0 began is recognized only in the order that it had then. Its name has no trace of anything else.
 
 **Test.** `TestAFileInAnotherOrderIsTheSameImport` and `TestAnImportThatTheLastReleaseBeganFinishesOnce` in `test`.

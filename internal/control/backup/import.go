@@ -15,13 +15,11 @@ import (
 
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/base/cluster"
-	"github.com/parcelwise/waybill/internal/base/codec"
 	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/control/admin"
 	"github.com/parcelwise/waybill/internal/control/backup/archive"
 	"github.com/parcelwise/waybill/internal/control/backup/feed"
 	"github.com/parcelwise/waybill/internal/control/backup/importfile"
-	"github.com/parcelwise/waybill/internal/model/record"
 )
 
 // An import reads and checks the whole file before it changes anything, and sorts the records by shard meanwhile.
@@ -60,8 +58,10 @@ type importer struct {
 	ImportConfig
 	cluster *remote
 	shards  int
-	// name is the file's hash. An import that 1.4.0 has begun has its marks under nameInOrder, and counts pieces in the file's order.
-	name, nameInOrder uint64
+	// name is the file's hash.
+	name uint64
+	// inOrder is the file as an import that version 1.4.0 has begun knows it.
+	inOrder fileInOrder
 	// spool has the pieces in the file's order, and byKey their places there in the order of their keys.
 	spool, byKey *spool
 	cut          uint64
@@ -95,6 +95,13 @@ func Import(ctx context.Context, client *admin.Client, config ImportConfig) (*Im
 		return nil, err
 	}
 	defer im.byKey.file.Close()
+	// Only the events of a CSV file can have been read otherwise.
+	if im.inOrder.spool = im.spool; len(im.Options.Histories) > 0 {
+		if im.inOrder.spool, err = newSpool(im.Scratch, im.shards); err != nil {
+			return nil, err
+		}
+		defer im.inOrder.spool.file.Close()
+	}
 	if err = im.read(ctx); err == nil {
 		err = im.checkShards(ctx)
 	}
@@ -109,19 +116,9 @@ func Import(ctx context.Context, client *admin.Client, config ImportConfig) (*Im
 
 // read fills the spool, and begins the file's name.
 func (im *importer) read(ctx context.Context) error {
-	read, sum := newMeter(), xxhash.New()
+	read := newMeter()
 	defer showProgress(im.Say, func() string { return fmt.Sprintf("checking the file: %v", read) })()
-	_, _ = sum.Write(codec.AppendBytes(nil, im.Label)) // It can't fail.
-	var message []byte
-	contents, err := importfile.Read(ctx, io.TeeReader(im.File, counted{io.Discard, read}), im.Options, func(p importfile.Piece) error {
-		key, begins := record.KeyOfPiece(p.Data)
-		if im.pieces.Add(1); begins {
-			im.result.Records++
-		}
-		_, _ = sum.Write(p.Data)
-		message = append(codec.AppendUints(message[:0], uint64(p.Line), uint64(p.Weight)), p.Data...)
-		return im.spool.add(api.ShardOf(codec.ViewString(key), im.shards), message)
-	})
+	contents, err := im.readPieces(ctx, io.TeeReader(im.File, counted{io.Discard, read}))
 	if err != nil {
 		return err
 	}
@@ -140,7 +137,7 @@ func (im *importer) read(ctx context.Context) error {
 		}
 		ofCut += xxhash.Sum64(encoded) // A sum does not depend on the map's order.
 	}
-	im.name, im.nameInOrder = xxhash.Sum64String(im.Label)+ofCut, sum.Sum64()+ofCut
+	im.name, im.inOrder.name = xxhash.Sum64String(im.Label)+ofCut, im.inOrder.name+ofCut
 	if im.cut != 0 {
 		im.Say(fmt.Sprintf("this is the cut of %s, with %d queued follow-ups and commits to finish", archive.Describe(im.cut), count))
 	}
@@ -148,11 +145,6 @@ func (im *importer) read(ctx context.Context) error {
 		im.Say(note)
 	}
 	return nil
-}
-
-func spooledPiece(message []byte) importfile.Piece {
-	r := codec.NewReader(message)
-	return importfile.Piece{Line: int(r.Uint()), Weight: int(r.Uint()), Data: r.Take(r.Len())}
 }
 
 // sendAll keeps a few shards of each node busy.

@@ -80,12 +80,12 @@ func (s *shardImport) eachPiece(ctx context.Context, visit func(importfile.Piece
 	if s.spool.isEmpty(s.shard) && len(s.queued[s.shard]) == 0 {
 		return nil
 	}
-	response, err := s.send(ctx, &api.Import{Shard: s.shard, File: s.nameInOrder})
+	response, err := s.send(ctx, &api.Import{Shard: s.shard, File: s.inOrder.name})
 	if err != nil {
 		return err
 	} else if response.GetImported().Pieces > 0 {
-		s.file = s.nameInOrder
-		return s.spool.each(s.shard, func(message []byte) error { return visit(spooledPiece(message)) })
+		s.file = s.inOrder.name
+		return s.inOrder.spool.each(s.shard, func(message []byte) error { return visit(spooledPiece(message)) })
 	}
 	return s.byKey.each(s.shard, func(place []byte) error {
 		r := codec.NewReader(place)

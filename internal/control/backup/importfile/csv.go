@@ -114,7 +114,7 @@ func readCSV(ctx context.Context, in io.Reader, start []byte, options *Options, 
 		return nil, err
 	}
 	text, line := &lastByte{Reader: in}, 0
-	s, r := &sheet{Options: options, visit: visit}, newCSVReader(text, h.delimiter, h.spaced)
+	s, r := &sheet{Options: options, visit: visit}, newCSVReader(text, h.delimiter, h.spaced || options.TrimEvents)
 	for {
 		cells, err := r.Read()
 		if bad, ok := errors.AsType[*csv.ParseError](err); ok {

@@ -31,6 +31,8 @@ type Options struct {
 	Counters, States, Histories, Ignored []string
 	// NoTotals says that no row sums up the others, and NoFinalNewline that the last line is whole although it has no line break.
 	NoTotals, NoFinalNewline bool
+	// TrimEvents drops the spaces before an event that has no quotes, as version 1.4.0 did.
+	TrimEvents bool
 	// decoded is set if the file is not in UTF-8. A decoder puts U+FFFD in the place of bad bytes, and reports no error.
 	decoded bool
 }
