@@ -48,6 +48,8 @@ type standing struct {
 	// closedAt was the last entry when the shard was first seen closed, and is nil if it is not. It has been open since opened.
 	closedAt *loggedEntry
 	opened   time.Duration
+	// seenOpen is set while the last owner that a watch has found was serving.
+	seenOpen bool
 	// waitsBehind was the last entry when others began to wait for their commit, at waitsFrom.
 	waitsBehind *loggedEntry
 	waitsFrom   time.Duration
@@ -56,7 +58,11 @@ type standing struct {
 // mayStand reports whether a shard is closed, has only just opened, or has committed nothing for a second although entries wait.
 func (w *world) mayStand(l *ledger, owner *shard.Replica) bool {
 	s := &l.standing
-	if !owner.Fenced() {
+	// A new generation starts closed, and its first owner may open between two watches.
+	if l.generation > 0 && !s.seenOpen {
+		s.opened = w.now
+	}
+	if s.seenOpen = !owner.Fenced(); s.seenOpen {
 		s.closedAt = nil
 	} else if s.opened = w.now + watchPeriod; s.closedAt == nil || s.closedAt.term != l.last.term {
 		s.closedAt = l.last
