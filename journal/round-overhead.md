@@ -33,6 +33,10 @@ These are from the package's own rig, with an overhead of 70 ms and calls of 50 
 - **Scaling the limit by the round's length converged slowly,** as the calls are a small part of that at first. With the overhead subtracted, the calls had half of the node after 4 s and not after 6.5.
 - **A first round of 1,024 dear calls was cut short as a pause,** with all its work counted. That looked like an overhead for many seconds. Its work is now cut by the same share.
 
+## What it costs
+
+Three nodes of one core each were offered 130,000 writes a second, in turn on a crowded machine. 1.4.0 served 104,800, 110,300 and 106,400, and this build 105,900, 110,900 and 95,100.
+
 ## What is left
 
 An overhead above 50 ms leaves the calls less than two thirds, though never nothing. A sudden overhead of 70 ms takes about 4 s to be allowed for, and one of 18 ms under a second.

@@ -21,3 +21,7 @@ To look for room again after a long wait would also excuse a cluster that its fa
 **Seen again** at d3a5b68e, though the stage had its 16 cores. The calm spell's p99 was 162 ms, and a kill then cost 32 s. No answer was wrong.
 The same raced drill then ran three times on that commit, beside three runs on 27e18b72. All six had a calm p99 of 5 to 6 ms, a longest wait of about 2 s, and about the same processor time.
 So the machine was probably starved by its host, but nothing had recorded that, and the cause is not proved. CI's table now shows the time that the host withheld during each stage.
+
+**On starved cores.** We ran that raced drill on three cores beside two busy loops, once on 1.4.0 and once with [a round's overhead allowed for](../round-overhead.md).
+The calm spell's p99 was 135 and 193 ms, which counts as room. A kill cost 1.2 and 0.6 s, but killing all nodes cost 8.7 and 8.2 s, as they took 7 s to be ready.
+So admission is not the cause of that margin. A raced start needs far more of the processors than the calm spell shows to be there. The kill of 32 s did not come again.

@@ -1,6 +1,6 @@
 # hot-owner-admits-too-little
 
-**State.** Open. No answer was wrong. On one machine 1.3.0 stalls too, but **1.4.0 may well be worse**.
+**State.** Its known causes are fixed on one machine. No fleet has run those fixes yet. No answer was wrong.
 
 **Found by** [a run on 120 machines of two cores](../fleet-in-turn.md#the-ten-minutes), whose hottest counter had 5,500 calls a second.
 
@@ -32,6 +32,7 @@ These are the most writes that waited at once after the node woke, in thousands.
 1.4.0 had the larger backlog in six of the seven pairs. The other rows vary too much to say whether the nodes or the library are to blame.
 The rising floor gained nothing, and it fails `TestRoundsStayShortWhateverACallCosts`, as dear calls then lengthen rounds without end.
 
-**To try.** Repeat the pairs on a quiet machine, and bisect if they still differ. Let a woken node drop the calls whose clients have gone, in place of forwarding them. Try [relays](../fleet-in-turn.md#three-designs) under these faults.
+**Fix.** The first two steps are [many-peers-pin-admission-at-32](many-peers-pin-admission-at-32.md), and the third is [woken-owner-floods-its-heir](woken-owner-floods-its-heir.md).
+A failover at such a rate also [stalled on its refusals](dropped-refusals-stall-a-failover.md). Each of those pages names its tests.
 
-**Test.** None yet.
+**To try.** Run the fleet again. If its hot owner still has no room, try [relays](../fleet-in-turn.md#three-designs) under these faults.

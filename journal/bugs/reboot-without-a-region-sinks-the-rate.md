@@ -44,6 +44,13 @@ The patch passed the simulator's thorough tests and 4,000 fresh seeds. We left i
 - The order alone did as well as the whole patch. A paused node probably calls itself ready too soon, so this rig does not test the handover. The simulator's story, which restarts the node, needs both halves.
 - The other shards wait longer for their replay. If the long log barely covers the absence, they could need snapshots. We did not measure that.
 
+**With the fixes for [a round's overhead](many-peers-pin-admission-at-32.md) and [a woken node](woken-owner-floods-its-heir.md)**, the return still sinks the rate. These ran in turn on a very crowded machine, at 40,000 writes a second, and show no difference.
+
+| Build | Served a second in the 30 s after the return | The longest wait, s |
+|---|--:|--:|
+| 1.4.0 | 29,800, 39,400 | 16.7, 4.0 |
+| With the fixes | 35,500, 35,600 | 7.0, 12.5 |
+
 ## On twelve machines
 
 These are [the runs of 1.4.0](../runs/target.md#in-140). Region a was away for 82 s, and a machine of region b rebooted meanwhile. Each ran once.

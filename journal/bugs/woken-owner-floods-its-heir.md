@@ -19,6 +19,9 @@ We also tried closing every stream unread at its hang-up. But a client that send
 
 **Cost.** After a pause of half a second or more, requests over HTTP and gRPC take 250 ms longer for one second. A client that has closed only its sending side gets `UNKNOWN` then.
 
-**What is left.** A cancel that the woken node takes over 250 ms to read comes too late. After a network cut, the kernels of clients that have gone may deliver their old requests, and the node can't tell those from new ones.
+**Results.** On a crowded machine the longest wait was 0.7 to 0.8 s, where it had been 8 s. Of 1,000 writes over HTTP and 1,000 over gRPC whose clients left during a pause, all had been applied, and now none was.
+Before the inbox was mended, one run still forwarded 18,000 and waited 5.5 s. The inbox is the likely cause, but that run kept no metrics.
+
+**What is left.** About 1,100 old requests still got through in the one run that we measured last. That is one pass of the poller, and we did not find which. A cancel that the woken node takes over 250 ms to read comes too late. After a network cut, the kernels of clients that have gone may deliver their old requests, and the node can't tell those from new ones.
 
 **Tests.** `TestAStreamWhoseClientHasGivenUpIsNotRead` and `TestAWokenNodeDropsTheRequestsOfClientsThatHaveGone` in `server`, `TestAWokenOwnerForwardsNoCallThatIsPastItsDeadline` in `route`, and `TestCallsThatLayThroughAPauseReachNoRound` in `node`.
