@@ -17,6 +17,6 @@ We later played that on three nodes at 3,000 writes a second. One was paused for
 | 1.4.0 | 5.2, 8.0, 7.3 | 3.5 |
 | With [a round's overhead allowed for](../round-overhead.md) | 5.5, 4.7, 5.3 | 3.0 |
 
-So a peer that is catching up does lengthen the waits. The starved node also took 2 to 7 s to call itself slow, as each of its late rounds counts for at most a quarter of a second towards that verdict (`measure` in `liveness/pace.go`). No run passed 10 s.
+So a peer that is catching up does lengthen the waits. The starved node also took 2 to 7 s to call itself slow, probably because each of its late rounds counts for at most a quarter of a second towards that verdict (`measure` in `liveness/pace.go`). No run passed 10 s.
 
 **Test.** None. Five shorter runs of each of 1.3.0 and 1.4.0, with only that fault and moves, stayed under 7 s.

@@ -23,7 +23,10 @@ The test replays exactly, so the luck is a commit's and not a run's. In 40 more 
 Seed 89's miss has nothing to do with checkpoints. The calls for a paused node fill a hub server's window, so only one or two are out on its other links when their nodes send a notice. That cuts both throttles to 2 (`session/throttle.go`).
 The paused node is given up 0.1 s later, and its calls take 2.3 s to get through those places.
 
-Those figures are from when the port refused unread requests, which [has been undone](overload-leaves-requests-unanswered.md).
+With [a round's overhead allowed for](../round-overhead.md), none of 280 further draws of those four overloads missed. Neither cause was changed on purpose, so that makes a miss rare and does not rule it out.
+Of ten seeds in the script below, 1192, 1420, 1154 and 538 still missed then.
+
+The earlier figures are from when the port refused unread requests, which [has been undone](overload-leaves-requests-unanswered.md).
 
 These did not help, on 28 runs of single faults or on the 900 hub servers:
 
