@@ -61,6 +61,7 @@ A lost replica used to fall silent, and wait for its owner to get past its log. 
 1. A lost replica takes any snapshot that has all that it had applied, and keeps its log from there on. An owner therefore needs no majority to mend it.
 2. It votes, and takes a new leader's first entry. So a sound replica can become the owner, which is the only role in which 1.4.0 sends a snapshot.
 3. A sound replica whose log is too short to win sends its snapshot all the same. The receiver adds the later entries from its own long log.
+   At first any replica could do so. A planted bug then showed that only the ids of terms kept out one that a copy of the cluster had added, so the lost replica must now know the sender as a member.
 
 These hold for bad blocks too.
 

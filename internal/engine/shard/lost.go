@@ -27,7 +27,13 @@ func (r *Replica) Lost() bool { return !r.raft.OnFastPath() && r.doubt.lost }
 // askForSnapshot names no last entry, since a snapshot of any committed state will do.
 func (r *Replica) askForSnapshot() {
 	for _, node := range r.roster.peerNodes() {
-		r.roster.tell(node, wire.Message{Kind: wire.Lost, ID: uint64(r.state.Replica)})
+		var known membership.ReplicaID
+		for _, m := range r.state.Group.Members {
+			if m.ID.Node() == node {
+				known = max(known, m.ID)
+			}
+		}
+		r.roster.tell(node, wire.Message{Kind: wire.Lost, ID: uint64(r.state.Replica), Term: uint64(known)})
 	}
 }
 
@@ -57,19 +63,25 @@ func (r *Replica) stepLost(m *wire.RaftMessage) (flush bool) {
 	return true
 }
 
-// ToldLost has the owner send a snapshot, or any sound replica if there has long been no owner. A replica that names its last
-// entry declines a snapshot that its log has the end of, so the owner of a quiet shard must first get an entry further.
+// ToldLost has the owner send a snapshot. A replica that names its last entry
+// declines a snapshot that its log has the end of, so the owner of a quiet shard must first get an entry further.
 func (r *Replica) ToldLost(id membership.ReplicaID, last raftlog.EntryID) {
 	switch m, member := r.state.Group.Member(id); {
-	case !member:
-	case !r.Owns():
-		if !r.doubt.silences() && !r.Superseded() && (r.Leads() || r.raft.Leader() == 0 && r.election.silence >= timeout.Leader) {
-			r.leader.repair.wishToMend(m)
-		}
+	case !member || !r.Owns():
 	case last.Before(r.state.Applied):
 		r.leader.repair.wishForSnapshot(m)
 	case r.raft.Last() == r.state.Applied:
 		r.leader.ownership.logTime()
+	}
+}
+
+// AskedToMend has any other sound replica send one, if there has long been no owner. No majority vouches for that sender,
+// so the lost replica must know it as a member. A stranger may have been added by a copy of the cluster (stranger.go).
+func (r *Replica) AskedToMend(id, known membership.ReplicaID) {
+	m, member := r.state.Group.Member(id)
+	ownerless := r.Leads() && !r.Owns() || r.raft.Leader() == 0 && r.election.silence >= timeout.Leader
+	if member && known == r.state.Replica && ownerless && !r.doubt.silences() && !r.Superseded() {
+		r.leader.repair.wishToMend(m)
 	}
 }
 

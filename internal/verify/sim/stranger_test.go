@@ -73,6 +73,7 @@ func TestMemberThatACopyAddedOverrulesNobody(t *testing.T) {
 		n4.start()
 		s.runFor(timeout.Longest)
 		n4.process.core.Replica(0).ToldLost(n1.process.core.Replica(0).Summary().Replica, raftlog.EntryID{})
+		n4.process.core.Replica(0).AskedToMend(n1.process.core.Replica(0).Summary().Replica, 0)
 		s.runFor(timeout.Longest)
 		s.submitWrite(n4, s.stamped(n4))
 		s.runFor(3 * timeout.Longest)
