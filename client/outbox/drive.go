@@ -81,7 +81,7 @@ type driver struct {
 func newDriver(o *Outbox, writes []machine.Write) *driver {
 	return &driver{Outbox: o, machine: machine.New(machine.Config{
 		Name: o.config.Client.Name, MaxInFlight: int64(o.config.MaxInFlight), Jitter: 750 + mathrand.Int64N(501),
-		Epoch: time.Now().UnixMicro() - now(), Heard: o.file.queue.heard,
+		Epoch: time.Now().UnixMicro() - now(), Heard: o.file.queue.heard, Past: o.file.queue.past,
 		Tag: func() string { return rand.Text()[:session.SuffixSize] },
 	}, writes)}
 }
@@ -142,6 +142,9 @@ func (d *driver) step() time.Duration {
 			s.Size = len(s.Entry)
 		}
 		r.Steps, results = append(r.Steps, s), results || s.Settled
+	}
+	if past := d.machine.Past(); past != d.file.queue.past {
+		r.Past = past
 	}
 	err := d.file.commit(r)
 	forgetErr := err

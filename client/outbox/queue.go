@@ -13,7 +13,9 @@ type record struct {
 	// Last is the highest number given out so far.
 	Last counter `json:"last"`
 	// Heard, unless it is 0, is the highest id that the outbox knows a shard to have recorded.
-	Heard int64  `json:"heard,omitempty"`
+	Heard int64 `json:"heard,omitempty"`
+	// Past, unless it is empty, is what the machine remembers of the writes that have ended.
+	Past  string `json:"past,omitempty"`
 	Steps []step `json:"steps"`
 }
 
@@ -49,6 +51,7 @@ const stepOverhead = 64
 type queue struct {
 	last     uint64
 	heard    int64
+	past     string
 	byNumber map[uint64]step
 	// The numbers, in order.
 	unsettled, settled []uint64
@@ -61,7 +64,7 @@ type queue struct {
 func newQueue() queue { return queue{byNumber: map[uint64]step{}} }
 
 func (q *queue) apply(r record) {
-	q.last, q.heard = uint64(r.Last), cmp.Or(r.Heard, q.heard)
+	q.last, q.heard, q.past = uint64(r.Last), cmp.Or(r.Heard, q.heard), cmp.Or(r.Past, q.past)
 	for _, s := range r.Steps {
 		old, known := q.byNumber[s.Number]
 		if s.forgets() && !old.Settled {
@@ -102,7 +105,7 @@ func (q *queue) placeOf(s step) (list *[]uint64, at int) {
 
 // snapshot returns one record that stands for all so far.
 func (q *queue) snapshot() record {
-	return record{Last: counter(q.last), Heard: q.heard, Steps: q.stepsOf(slices.Concat(q.settled, q.unsettled))}
+	return record{Last: counter(q.last), Heard: q.heard, Past: q.past, Steps: q.stepsOf(slices.Concat(q.settled, q.unsettled))}
 }
 
 func (q *queue) stepsOf(numbers []uint64) []step {

@@ -29,6 +29,7 @@ var claimCases = []testCase{
 	{"outbox-garbled", time.Hour, outboxGarbled},
 	{"outbox-garbled-then-recovered", time.Minute, outboxGarbledThenRecovered},
 	{"outbox-recovery-undone", 30 * time.Second, outboxRecoveryUndone},
+	{"outbox-undone-and-passed", 30 * time.Second, outboxUndoneAndPassed},
 	{"outbox-cancelled-by-a-person", time.Hour, outboxCancelledByAPerson},
 	{"outbox-cancelled-in-the-middle", time.Hour, outboxCancelledInTheMiddle},
 	{"outbox-answers-lost", time.Hour, outboxAnswersLost},
@@ -269,6 +270,31 @@ func outboxRecoveryUndone(t *testing.T, r *rig) {
 	r.network.decideFates(nil)
 	requireApplied(t, r.start(settings).wait(number), collected(1)...)
 	r.requireStored(parcel, "1")
+}
+
+// outboxUndoneAndPassed has a restore undo a write, and a later opening send the next. A backup of the file still has the first.
+func outboxUndoneAndPassed(t *testing.T, r *rig) {
+	settings, path := withOutbox(t)
+	nodes, backups := r.cluster.Nodes(), t.TempDir()
+	queueOffline(r, settings, 1)
+	_, putBack := saveFolder(t, path)
+	r.operate(nodes[0], "backup", "--to", backups)
+	r.network.setOnline(true)
+	d := r.start(settings)
+	requireApplied(t, d.wait(1), collected(1)...)
+	d.kill()
+
+	r.replaceDisks(nodes)
+	r.operate(nodes[0], "init")
+	r.operate(nodes[0], "restore", "--from", backups)
+	r.requireStored(parcel)
+	d = r.start(settings)
+	requireApplied(t, d.wait(d.put(parcel, "2")), collected(1)...)
+	d.kill()
+
+	putBack()
+	require.Equal(t, "EXPIRED", r.start(settings).wait(1).Outcome)
+	r.requireStored(parcel, "2")
 }
 
 // outboxCancelledByAPerson garbles every copy of a write that a person has cancelled. That cancel shuts out the write before it, which is still wanted.

@@ -46,7 +46,8 @@ public final class Replay {
                     writes.add(fill(new Queued(), event.getJSONArray("writes").getJSONObject(i)));
                 }
                 machine = new Machine(config.getString("name"), config.getLong("maxInFlight"), config.getLong("jitter"),
-                        () -> event.optString("tags") + tags.incrementAndGet(), writes, config.getLong("epoch"), config.optLong("heard"));
+                        () -> event.optString("tags") + tags.incrementAndGet(), writes, config.getLong("epoch"), config.optLong("heard"),
+                        config.optString("past"));
             }
             case "token" -> machine.token(event.optLong("issued"), event.optLong("expires"));
             case "put" -> {

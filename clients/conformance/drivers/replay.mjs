@@ -15,7 +15,7 @@ let machine;
 const events = {
   open({ config, tags, writes = [] }) {
     let count = 0;
-    machine = new Machine({ ...config, tag: () => tags + ++count }, writes.map(writeOf));
+    machine = new Machine({ past: "", ...config, tag: () => tags + ++count }, writes.map(writeOf));
   },
   token: ({ issued = 0, expires = 0 }) => machine.token(issued, expires),
   shouldWait: ({ now, key, wait = false }) => deepStrictEqual(machine.shouldWait(now, key), wait),

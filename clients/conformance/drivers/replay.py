@@ -35,7 +35,9 @@ def play(event):
         case "open":
             config, tags = event["config"], (f"{event['tags']}{n}" for n in itertools.count(1))
             writes = [Write(**{FIELDS.get(name, name): its for name, its in write.items()}) for write in event.get("writes", [])]
-            machine = Machine(config["name"], config["maxInFlight"], config["jitter"], tags.__next__, writes, config["epoch"], config.get("heard", 0))
+            machine = Machine(
+                config["name"], config["maxInFlight"], config["jitter"], tags.__next__, writes, config["epoch"], config.get("heard", 0), config.get("past", "")
+            )
         case "token":
             machine.token(event.get("issued", 0), event.get("expires", 0))
         case "put":

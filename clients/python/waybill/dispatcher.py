@@ -100,9 +100,9 @@ class Dispatcher(ABC, Generic[P]):
         self._stopped = True
         self._refuse([*self._waiting, *self._take_offered()])
 
-    def _start_machine(self, writes: Iterable[Write], heard: int = 0) -> Machine:
+    def _start_machine(self, writes: Iterable[Write], heard: int = 0, past: str | None = None) -> Machine:
         epoch = time.time_ns() // 1000 - micros()
-        self._machine = Machine(self._name, _MAX_IN_FLIGHT, random.randint(750, 1250), new_tag, writes, epoch, heard)
+        self._machine = Machine(self._name, _MAX_IN_FLIGHT, random.randint(750, 1250), new_tag, writes, epoch, heard, past)
         self._known_token = None
         self._note_token(self._machine)
         return self._machine

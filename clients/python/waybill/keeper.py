@@ -74,7 +74,7 @@ class Keeper(Dispatcher[FilePut]):
                 self._at_hand.clear()
             try:
                 machine = self._machine or self._start_machine(
-                    (rows.state_in(*row) for row in self._queue.unsettled()), self._queue.heard
+                    (rows.state_in(*row) for row in self._queue.unsettled()), self._queue.heard, self._queue.past
                 )
                 puts = self._take_puts(machine)
             except Exception as error:
@@ -83,7 +83,7 @@ class Keeper(Dispatcher[FilePut]):
                 self._machine = None
                 return self._fail(error)
             out = machine.step(self._now)
-            self._queue.heard = machine.last_heard()
+            self._queue.heard, self._queue.past = machine.last_heard(), machine.last_past()
             try:
                 kept = self._commit(out, puts)
             except Exception as error:

@@ -125,6 +125,8 @@ class Queue:
         self._connected = False
         # The highest id that the outbox knows a shard to have recorded. Each commit saves it.
         self.heard = 0
+        # What the machine remembers of the writes that have ended. Each commit saves that too.
+        self.past = ""
         # The head of a commit that failed, and may have been made all the same.
         self._doubted: _Head | None = None
         # It was made, and the disk may lack it.
@@ -289,7 +291,8 @@ class Queue:
             if checksum != _checksum(text) or int(text.split()[1]) != count:
                 raise Damaged(f"{self._path} is damaged")
             last, _, change, owner = text.split()
-            self.heard = int(change.partition("@")[2] or 0)
+            word, _, heard = change.partition("@")
+            self.heard, self.past = int(heard or 0), word.partition("!")[2]
             if files.runs_elsewhere(owner):
                 raise Locked(f"process {owner.partition(':')[0]} has {self._path} open")
         else:
@@ -346,8 +349,8 @@ class Queue:
             self._roll_back()
 
     def _new_change(self) -> str:
-        """The time is part of the head's random word, where older libraries pass it over."""
-        return f"{secrets.token_hex(8)}@{self.heard}"
+        """The past and the time are part of the head's random word, where older libraries pass them over."""
+        return f"{secrets.token_hex(8)}!{self.past}@{self.heard}"
 
     def _commit(self, head: _Head) -> None:
         if not head.count:

@@ -57,9 +57,9 @@ export abstract class Dispatcher<P extends Put> {
     clearTimeout(this.#later);
   }
 
-  protected start(writes: readonly Write[], heard = 0): void {
+  protected start(writes: readonly Write[], heard = 0, past?: string): void {
     const epoch = 1000 * Date.now() - micros();
-    this.machine = new Machine({ name: this.name, maxInFlight, jitter: randomInt(750, 1251), epoch, heard, tag: newTag }, writes);
+    this.machine = new Machine({ name: this.name, maxInFlight, jitter: randomInt(750, 1251), epoch, heard, past, tag: newTag }, writes);
     this.#token = undefined;
   }
 

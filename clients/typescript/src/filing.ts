@@ -97,7 +97,7 @@ export class Filing extends Dispatcher<FilePut> {
       this.damage = error;
       this.tell();
     }
-    this.start(writes, this.queue.heard);
+    this.start(writes, this.queue.heard, this.queue.past);
     return this.machine!;
   }
 
@@ -116,7 +116,7 @@ export class Filing extends Dispatcher<FilePut> {
       }
     });
     const out = machine.step(now);
-    this.queue.heard = machine.recorded;
+    [this.queue.heard, this.queue.past] = [machine.recorded, machine.past.text()];
     try {
       for (const entry of batch.commit(out.saves)) {
         if (entry.outcome) {

@@ -63,8 +63,8 @@ export interface Batch {
 type Admitted = Pick<Entry, "write" | "note"> & { size: number };
 
 const textOf = ({ last, count, change, owner }: Head) => `${last} ${count} ${change} ${owner}`;
-/** The time is part of the head's random word, where older libraries pass it over. */
-const newChange = (heard: number) => `${randomBytes(8).toString("hex")}@${heard}`;
+/** The past and the time are part of the head's random word, where older libraries pass them over. */
+const newChange = ({ past, heard }: Queue): string => `${randomBytes(8).toString("hex")}!${past}@${heard}`;
 const missing = (number: number) => new Damaged(`write ${number} is missing from the outbox`);
 const fromSQLite = (error: unknown, code = /./) => error instanceof Database.SqliteError && code.test(error.code);
 
@@ -83,6 +83,8 @@ export class Queue {
   #db!: Database.Database;
   /** The highest id that the outbox knows a shard to have recorded. Each commit saves it. */
   heard = 0;
+  /** What the machine remembers of the writes that have ended. Each commit saves that too. */
+  past = "";
   #head!: Head;
   /** The head of a commit that failed, and may have been made all the same. */
   #doubted?: Head;
@@ -314,7 +316,8 @@ export class Queue {
         if (files.runsElsewhere(owner)) {
           throw new Locked(`process ${owner.split(":")[0]} has ${this.#path} open`);
         }
-        [last, this.heard] = [Number(lastThen), Number(change.split("@")[1] ?? 0)];
+        const [word, heard] = change.split("@");
+        [last, this.heard, this.past] = [Number(lastThen), Number(heard ?? 0), word.split("!")[1] ?? ""];
       } else if (count > 0 && !this.#value(ownRow)) {
         throw new Damaged(`${this.#path} is damaged, or is from another language's library`);
       } else {
@@ -322,7 +325,7 @@ export class Queue {
         this.#db.exec(addHead);
       }
       this.#db.exec(`PRAGMA user_version = ${Math.max(found, version)}`);
-      this.#head = { last, count, change: newChange(this.heard), owner: files.processName() };
+      this.#head = { last, count, change: newChange(this), owner: files.processName() };
       this.#commit(this.#head);
     });
   }
@@ -358,7 +361,7 @@ export class Queue {
   }
 
   #tryChange(changes: Partial<Head>, work?: () => void): void {
-    const head = { ...this.#head, ...changes, change: newChange(this.heard) };
+    const head = { ...this.#head, ...changes, change: newChange(this) };
     this.#transact(() => {
       this.#checkHead();
       work?.();

@@ -3,8 +3,6 @@ package machine
 import (
 	"slices"
 	"strings"
-
-	"github.com/parcelwise/waybill/api"
 )
 
 // maxRecordCalls bounds the claims and reads under way. The files of older libraries have a stream for each write.
@@ -20,6 +18,9 @@ type stream struct {
 	stale, busy bool
 	// floors has the floor of a new write, by shard. It is kept only while the stream takes new writes.
 	floors map[int64]floor
+	// through is the highest number of its writes that have ended. toldUnder is the lineage of this opening's last farewell, and misses counts failed calls.
+	through, misses int64
+	toldUnder       string
 
 	claimedAt, failures, retryAt int64
 	trouble                      *Answer
@@ -27,18 +28,18 @@ type stream struct {
 
 // newStream marks the name, so that shards remember the stream's highest id after they have dropped its outcomes.
 func (m *Machine) newStream() *stream {
-	return &stream{name: m.config.Name + "/" + string(api.StreamMark) + m.config.Tag()[1:], floors: map[int64]floor{}}
+	return &stream{name: m.streamPrefix() + m.config.Tag()[1:], floors: map[int64]floor{}}
 }
 
 func (s *stream) known() bool { return !s.stale && !s.busy }
 
-// claim makes the calls for the streams at the lanes' fronts.
-func (m *Machine) claim(lanes []*lane) {
-	var streams []*stream
+// claim makes the calls for the streams that are owed a farewell, and for those at the lanes' fronts.
+func (m *Machine) claim(lanes []*lane, owed []*stream) {
+	streams := slices.Clone(owed)
 	lanesOf := map[*stream][]*lane{}
 	for _, l := range lanes {
 		s := l.writes[0].stream
-		if lanesOf[s] == nil {
+		if lanesOf[s] == nil && !slices.Contains(owed, s) {
 			streams = append(streams, s)
 		}
 		lanesOf[s] = append(lanesOf[s], l)
@@ -57,6 +58,8 @@ func (m *Machine) claim(lanes []*lane) {
 			// The page starts with the last claim that is known, to show that it is still there.
 			s.stale = false
 			m.launch(Call{Kind: Read, Stream: s.name, Position: max(s.claims, 1)}, &flight{stream: s})
+		} else if slices.Contains(owed, s) {
+			m.launchClaim(s, m.farewell(s), nil)
 		} else if writes := givingUp(lanesOf[s]); len(writes) > 0 {
 			m.claimIDs(s, lanesOf[s], writes, noMoreIDs)
 		} else if writes := m.unclaimed(lanesOf[s]); len(writes) > 0 {
@@ -102,7 +105,6 @@ func (m *Machine) unclaimed(lanes []*lane) (writes []*entry) {
 	return writes[:count]
 }
 
-// claimIDs sends the claim under an identity of its own, as it would shut out the stream's writes to the record's shard.
 func (m *Machine) claimIDs(s *stream, lanes []*lane, writes []*entry, lineage string) {
 	seq, numbers := m.unusedSeq(lanes), make([]int64, len(writes))
 	for i, e := range writes {
@@ -112,10 +114,15 @@ func (m *Machine) claimIDs(s *stream, lanes []*lane, writes []*entry, lineage st
 	m.high = seq + int64(len(writes)) - 1
 	m.used += weightOf(writes)
 	s.claimedAt = m.now
-	tag, name := m.config.Tag(), s.name[:strings.LastIndex(s.name, "/")+1]
+	m.launchClaim(s, claim{seq: seq, lineage: lineage, numbers: numbers}, writes)
+}
+
+// launchClaim sends the claim under an identity of its own, as it would shut out the stream's writes to the record's shard.
+func (m *Machine) launchClaim(s *stream, c claim, writes []*entry) {
+	c.tag = m.config.Tag()
 	m.launch(Call{
-		Kind: Claim, Stream: s.name, Client: name + tag, Seq: seq, Lineage: m.lineage,
-		From: s.last, To: tag, Event: claim{tag: tag, seq: seq, lineage: lineage, numbers: numbers}.String(),
+		Kind: Claim, Stream: s.name, Client: s.name[:strings.LastIndex(s.name, "/")+1] + c.tag, Seq: c.seq, Lineage: m.lineage,
+		From: s.last, To: c.tag, Event: c.String(),
 	}, &flight{stream: s, entries: writes})
 }
 
@@ -126,6 +133,9 @@ func (m *Machine) claimAnswered(f *flight, a *Answer) {
 		return
 	}
 	m.learn(s, f.call.Event)
+	if len(f.entries) == 0 {
+		s.toldUnder = f.call.Lineage
+	}
 	// A lane whose ids have failed meanwhile takes these in their turn.
 	for _, l := range m.lanes {
 		if l.writes[0].stream != s || len(l.ids()) == 0 || slices.ContainsFunc(l.ids(), (*entry).isListed) {
@@ -164,6 +174,10 @@ func (m *Machine) learn(s *stream, event string) {
 	c := parseClaim(event)
 	s.claims, s.last = s.claims+1, c.tag
 	s.failures, s.retryAt, s.trouble = 0, 0, nil
+	if c.farewell {
+		m.heedFarewell(s, c.numbers)
+		return
+	}
 	for i, number := range c.numbers {
 		switch e := m.entries[number]; {
 		case e == nil || e.stream != s:
@@ -183,4 +197,7 @@ func (m *Machine) streamFailed(f *flight, a *Answer) {
 	}
 	s.stale, s.retryAt = true, f.sentAt+m.pause(s.failures, s.trouble)
 	s.failures++
+	if s.misses++; a != nil && a.Stuck {
+		s.misses = maxMisses
+	}
 }

@@ -20,6 +20,8 @@ type scan struct {
 	outOfScope bool
 	// earlier has those that were unsettled in its file when it was put, and share a shard with it.
 	earlier []*scan
+	// behind has those too that had ended by then.
+	behind []*scan
 	// everApplied counts also what a recovery or a restore has dropped. mayDouble is the design's price.
 	everApplied, mayDouble, cancelled, old bool
 	results                                []*Answer
@@ -38,6 +40,8 @@ type record struct {
 	stream, event string
 	// place orders the writes that have applied, across all shards.
 	place int
+	// outages has the shards that had been down under the lineage in which it applied.
+	outages []*shard
 }
 
 type shard struct {
@@ -220,7 +224,7 @@ func (c *cluster) write(id Item, w *scan) Answer {
 		r.answer = refusal(api.Cause_CONDITION_FAILED)
 		return s.add(r)
 	default:
-		c.applied++
+		c.applied, r.outages = c.applied+1, c.downSinceTheLoss()
 		r.answer, r.scan, r.place, w.everApplied = Answer{Outcome: "APPLIED"}, w, c.applied, true
 		return s.add(r)
 	}

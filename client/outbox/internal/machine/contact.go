@@ -45,6 +45,7 @@ func (m *Machine) Token(issued, expires int64) {
 		m.tokenFades, m.tokenEnds = expires-min(lastMoments, max(expires-issued, 0)/4), expires+second
 	}
 	m.greeted, m.tokenCall, m.greetAt = false, m.lastCall, 0
+	m.tellingUnder = ""
 	for _, l := range m.lanes {
 		l.retryAt, l.writes[0].stream.retryAt = 0, 0
 	}

@@ -27,6 +27,8 @@
 //     void that way, and its search begins with that id (lookback.go).
 //  8. A write with parts keeps its place in each shard that it changes. For that, no write gets an id while an earlier
 //     one shares a shard with it, unless their own keys are in the same shard (parts.go).
+//  9. Under each new lineage, and before it sends a write, the file says in its streams' records which writes have ended.
+//     An older copy of the file then gives those no new id, so none that was undone passes a later write (past.go).
 //
 // A write waits for a token with its name and role. But one that is out of its token's scope would wait for ever, so it is cancelled as any
 // invalid one is. The cancel tells whether a copy has applied under a wider token.

@@ -12,7 +12,12 @@ type claim struct {
 	seq     int64
 	lineage string
 	numbers []int64
+	// A farewell gives no ids. It says that the writes below its last number have ended, apart from those that it lists.
+	farewell bool
 }
+
+// farewellWord ends a farewell. Libraries that do not know it take the event for a claim of no writes.
+const farewellWord = " farewell"
 
 // noMoreIDs stands for the lineage in a claim that gives its writes up.
 const noMoreIDs = "expired"
@@ -30,17 +35,22 @@ func (c claim) String() string {
 			ranges = append(ranges, fmt.Sprint(first, "-", c.numbers[i]))
 		}
 	}
-	return fmt.Sprintf("%s %d %s %s", c.tag, c.seq, c.lineage, strings.Join(ranges, ","))
+	event := fmt.Sprintf("%s %d %s %s", c.tag, c.seq, c.lineage, strings.Join(ranges, ","))
+	if c.farewell {
+		event += farewellWord
+	}
+	return event
 }
 
 // parseClaim returns a claim of no writes if no outbox wrote the event.
 func parseClaim(event string) claim {
+	event, farewell := strings.CutSuffix(event, farewellWord)
 	words := strings.Split(event, " ")
 	empty := claim{tag: words[0]}
 	if len(words) != 4 || numberOf(words[1]) == 0 {
 		return empty
 	}
-	c := claim{tag: words[0], seq: numberOf(words[1]), lineage: words[2]}
+	c := claim{tag: words[0], seq: numberOf(words[1]), lineage: words[2], farewell: farewell}
 	for _, text := range strings.Split(words[3], ",") {
 		ends := strings.Split(text, "-")
 		first, last := numberOf(ends[0]), numberOf(ends[len(ends)-1])

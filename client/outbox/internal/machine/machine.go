@@ -19,6 +19,7 @@ type Machine struct {
 	own *stream
 
 	contact
+	past
 	// limit bounds the weight of unanswered ids, and used is that weight.
 	limit, used int64
 
@@ -40,7 +41,7 @@ func New(config Config, writes []Write) *Machine {
 		visitors: map[int64][]*entry{}, contact: contact{shards: 1, patience: firstPatience, recorded: config.Heard},
 	}
 	m.own = m.newStream()
-	streams := map[string]*stream{}
+	streams := m.recall(config.Past)
 	for _, w := range writes {
 		if streams[w.Stream] == nil && w.Stream == "" {
 			streams[w.Stream] = m.newStream()
@@ -69,8 +70,9 @@ func (m *Machine) Step(now int64) Output {
 	}
 	m.greet()
 	if m.inTouch() {
-		m.claim(lanes)
-		m.send(lanes)
+		owed := m.owedFarewells()
+		m.claim(lanes, owed)
+		m.send(lanes, len(owed) > 0)
 	}
 	m.noteTrouble()
 

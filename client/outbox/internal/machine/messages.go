@@ -18,6 +18,8 @@ type Config struct {
 	Epoch int64 `json:"epoch"`
 	// Heard is what [Machine.Heard] returned at the file's last commit, or 0.
 	Heard int64 `json:"heard,omitempty"`
+	// Past is what [Machine.Past] returned then, or empty.
+	Past string `json:"past,omitempty"`
 	// Tag returns a new random text of 12 letters or digits.
 	Tag func() string `json:"-"`
 }

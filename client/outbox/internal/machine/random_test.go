@@ -39,6 +39,9 @@ var mixes = []string{
 	"copy late sleep recover restore tables relapse",
 	"copy late sleep forget recover restore tables relapse",
 	"copy late sleep recover restore relapse",
+	"late sleep restore tables putback",
+	"late sleep restore undo tables parts putback",
+	"late sleep forget recover restore tables parts putback",
 }
 
 func TestRandomFaultsNeverDoubleLoseOrReorder(t *testing.T) {
@@ -183,6 +186,9 @@ func play(t testing.TB, seed uint64, mix string) *world {
 		case x >= 80 && x < 84 && has("relapse"):
 			cuts = append(cuts, w.now)
 			d.sendTwiceAcrossAStepBack()
+		case x >= 84 && x < 88 && has("putback"):
+			cuts = append(cuts, w.now)
+			d.putBackAfterALoss(has("recover") && w.chance(50))
 		default:
 			w.run(pick[int64](w, 10*millisecond, 20*millisecond, 40*millisecond, 300*millisecond, 2*second))
 		}
@@ -265,6 +271,31 @@ func (d *device) sendTwiceAcrossAStepBack() {
 		}
 	}
 	w.newDevice(newer).open()
+}
+
+// putBackAfterALoss has a restore or a recovery undo some writes of a backup of the file. The device goes on, and then gets that backup.
+func (d *device) putBackAfterALoss(recovers bool) {
+	w := d.world
+	work := func(offline bool) {
+		if w.offline = offline; w.chance(50) {
+			d.open()
+		}
+		for range 1 + w.rand.IntN(3) {
+			d.put(w.randomScan())
+		}
+		w.run(pick[int64](w, 300*millisecond, 2*second, 10*second))
+	}
+	cut := w.now
+	work(w.chance(70))
+	backup := d.copy()
+	if work(false); recovers {
+		w.recover(pick(w, w.shards...), cut)
+	} else {
+		w.restore(cut)
+	}
+	work(false)
+	d.close()
+	w.newDevice(backup).open()
 }
 
 // quiesce lets what is on its way arrive, and nothing more leave.

@@ -29,8 +29,8 @@ func (b *batch) add(l *lane, e *entry, item Item) {
 	b.bytes += e.Size
 }
 
-// send makes the calls for writes that have ids, and for those that must be looked for.
-func (m *Machine) send(lanes []*lane) {
+// send makes the calls for writes that have ids, and for those that must be looked for. While writes are held, it only looks up and cancels.
+func (m *Machine) send(lanes []*lane, held bool) {
 	var sound, troubled []*lane
 	for _, l := range lanes {
 		switch {
@@ -42,12 +42,12 @@ func (m *Machine) send(lanes []*lane) {
 		}
 	}
 	slices.SortStableFunc(troubled, func(a, b *lane) int { return cmp.Compare(a.retryAt, b.retryAt) })
-	m.sendLanes(sound, false)
-	m.sendLanes(troubled, true)
+	m.sendLanes(sound, false, held)
+	m.sendLanes(troubled, true, held)
 }
 
 // sendLanes gives the first lane that is left the next call, and has all others join it that need the same.
-func (m *Machine) sendLanes(lanes []*lane, apart bool) {
+func (m *Machine) sendLanes(lanes []*lane, apart, held bool) {
 	calls, room := 0, m.limit
 	for _, f := range m.flights {
 		if len(f.lanes) > 0 && f.apart == apart {
@@ -59,7 +59,7 @@ func (m *Machine) sendLanes(lanes []*lane, apart bool) {
 	}
 	for i := 0; i < len(lanes) && calls < maxBatches; i++ {
 		kind := m.nextCall(lanes[i])
-		if kind == "" || kind == Send && room <= 0 {
+		if kind == "" || kind == Send && (held || room <= 0) {
 			continue
 		}
 		b := &batch{flight: flight{apart: apart}}

@@ -53,6 +53,7 @@ func (m *Machine) settle(l *lane) {
 func (m *Machine) finish(e *entry, result *Answer) {
 	e.result = result
 	m.forget(e)
+	m.remember(e)
 	m.changed[e.Number] = e
 }
 

@@ -256,6 +256,41 @@ var stories = []story{
 		w.recover(w.shardOf(here), 0)
 		d.open()
 	}, "LOST APPLIED"},
+	{"undone-and-passed", "A restore undoes a write, and a later opening sends the next. A backup of the file then gives the first up.", func(w *world, d *device) {
+		d.scanOffline(here)
+		backup, cut := d.copy(), w.now
+		w.drain(5 * second)
+		w.restore(cut)
+		d.open().scan(here)
+		w.drain(5 * second)
+		w.newDevice(backup).open()
+	}, "APPLIED,EXPIRED APPLIED"},
+	{"farewell-spares-the-unsent", "A farewell passes over a write that still waits, and over one that another copy has queued since.", func(w *world, d *device) {
+		w.shardOf(there).fullUntil = w.now + 10*second
+		d.scan(there, here)
+		w.run(second)
+		backup := d.copy()
+		d.scanOffline(there)
+		d.close()
+		w.restore(0)
+		w.newDevice(backup).open()
+		w.drain(20 * second)
+		d.open()
+	}, "APPLIED,APPLIED APPLIED APPLIED"},
+	{"farewell-to-a-dead-shard", "A farewell whose shard is dead holds up no write, and the next opening makes it.", func(w *world, d *device) {
+		key, claims := d.keyApartFromClaims()
+		d.scanOffline(key)
+		backup := d.copy()
+		w.drain(5 * second)
+		w.restore(0)
+		claims.downUntil = w.now + minute
+		d.open().scan(key)
+		w.drain(second)
+		w.sleep(minute)
+		d.open().scan(key)
+		w.drain(second)
+		w.newDevice(backup).open()
+	}, "APPLIED,EXPIRED APPLIED APPLIED"},
 	{"recovery-undone", "A recovery loses two writes, which get new ids, as does a third. A restore then brings the two back, and they take their former ids.", func(w *world, d *device) {
 		withIDs(d, here, here, here)
 		for _, r := range []row{d.rows[1], d.rows[2]} {

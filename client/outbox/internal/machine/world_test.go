@@ -109,12 +109,17 @@ type file struct {
 	rows map[int64]row
 	// heard is what the machine has had saved.
 	last, heard int64
+	past        string
+	// ended has the writes that have had their results in this file, or in those that it was copied from.
+	ended []*scan
 }
 
 // skew is how wrong each device's wall clock is.
 const skew = -3 * day
 
-func (f file) copy() file { return file{maps.Clone(f.rows), f.last, f.heard} }
+func (f file) copy() file {
+	return file{maps.Clone(f.rows), f.last, f.heard, f.past, slices.Clone(f.ended)}
+}
 
 // device drives a machine as the libraries do.
 type device struct {
@@ -147,7 +152,7 @@ func (d *device) open() *device {
 		writes = append(writes, d.rows[number].Write)
 	}
 	config := Config{Name: "van", MaxInFlight: d.maxInFlight, Jitter: 750 + d.rand.Int64N(501), Epoch: d.now + skew - second}
-	config.Heard = d.heard
+	config.Heard, config.Past = d.heard, d.past
 	d.life = newTranscript(config, fmt.Sprint("t", len(d.lives), "x"), writes)
 	d.lives, d.opened, d.wakeAt, d.waiting = append(d.lives, d.life), d.now, 0, nil
 	d.step()
@@ -176,15 +181,24 @@ func (d *device) queue(s *scan, w Write) {
 	d.last++
 	w.Number, w.Key, w.With, w.Size = d.last, s.key, s.with, s.size
 	s.stream, s.earlier = w.Stream, d.unsettledBeside(s)
+	s.behind = slices.Clone(s.earlier)
+	for _, other := range d.ended {
+		if d.shareAShard(s, other) {
+			s.behind = append(s.behind, other)
+		}
+	}
 	d.rows[d.last] = row{w, s}
 }
 
+func (w *world) shareAShard(a, b *scan) bool {
+	return slices.ContainsFunc(b.keys(), func(key string) bool {
+		return slices.ContainsFunc(a.keys(), func(own string) bool { return w.shardOf(own) == w.shardOf(key) })
+	})
+}
+
 func (d *device) unsettledBeside(s *scan) (scans []*scan) {
-	isShared := func(key string) bool {
-		return slices.ContainsFunc(s.keys(), func(own string) bool { return d.shardOf(own) == d.shardOf(key) })
-	}
 	for number := max(d.last-40, 1); number <= d.last; number++ {
-		if r, ok := d.rows[number]; ok && slices.ContainsFunc(r.scan.keys(), isShared) {
+		if r, ok := d.rows[number]; ok && d.shareAShard(s, r.scan) {
 			scans = append(scans, r.scan)
 		}
 	}
@@ -220,7 +234,7 @@ func (d *device) step() {
 		return
 	}
 	if len(out.Saves) > 0 {
-		d.heard = d.life.machine.Heard()
+		d.heard, d.past = d.life.machine.Heard(), d.life.machine.Past()
 	}
 	for _, s := range puts {
 		d.queue(s, Write{})
@@ -229,7 +243,7 @@ func (d *device) step() {
 		s := d.rows[save.Number].scan
 		s.stream = save.Stream
 		if d.rows[save.Number] = (row{save.Write, s}); save.Result != nil {
-			s.results = append(s.results, save.Result)
+			s.results, d.ended = append(s.results, save.Result), append(d.ended, s)
 			delete(d.rows, save.Number)
 		}
 	}
@@ -372,6 +386,7 @@ func (w *world) check() {
 		}
 	}
 	w.checkOrderAcrossShards(len(w.devices) > 1 && rewound)
+	w.checkOrderAcrossCopies()
 	for _, s := range w.scans {
 		for _, result := range s.results {
 			// A restore drops refusals, and a copy of the file then sends the write again.

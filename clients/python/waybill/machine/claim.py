@@ -10,6 +10,7 @@ from .lanes import Entry, Flight, Lane, Record, by_number, weight_of
 from .lookback import cleared
 from .messages import Answer, Call, Reply
 from .parts import would_cross
+from .past import MAX_MISSES, farewell, heed_farewell
 from .settle import take_id
 from .state import MAX_ITEMS, State
 
@@ -17,9 +18,9 @@ from .state import MAX_ITEMS, State
 _MAX_RECORD_CALLS = 8
 
 
-def claim(m: State, lanes: list[Lane]) -> None:
-    """Makes the calls for the streams at the lanes' fronts."""
-    lanes_of: dict[Record, list[Lane]] = {}
+def claim(m: State, lanes: list[Lane], owed: list[Record]) -> None:
+    """Makes the calls for the streams that are owed a farewell, and for those at the lanes' fronts."""
+    lanes_of: dict[Record, list[Lane]] = {record: [] for record in owed}
     for lane in lanes:
         lanes_of.setdefault(lane.writes[0].record, []).append(lane)
     calls = sum(flight.record is not None for flight in m.flights.values())
@@ -29,6 +30,8 @@ def claim(m: State, lanes: list[Lane]) -> None:
         if record.stale:  # The page starts with the last claim that is known, to show that it is still there.
             record.stale = False
             m.launch(Flight(Call("read", stream=record.name, position=max(record.claims, 1)), record=record))
+        elif record in owed:
+            _launch_claim(m, record, farewell(m, record), [])
         elif writes := sorted((e for lane in its for e in lane.giving_up), key=by_number):
             _claim_ids(m, record, its, writes[:MAX_ITEMS], NO_MORE_IDS)
         elif writes := _unclaimed(m, its):
@@ -60,16 +63,21 @@ def _claimable(m: State, lane: Lane) -> Iterator[Entry]:
 
 
 def _claim_ids(m: State, record: Record, lanes: list[Lane], writes: list[Entry], lineage: str) -> None:
-    """The claim has an identity of its own, as it would shut out the stream's writes to the record's shard."""
     seq = unused_seq(m, lanes)
     for e in writes:
         seq = above_id(m, seq, e.floor)
     seq += 1  # A search must not ask for this very id: if its record says LOST, that would pass for no sign.
     m.high = seq + len(writes) - 1
     m.used += weight_of(writes)
-    record.claimed_at, tag = m.now, m.tag()
-    client, event = record.name[: record.name.rfind("/") + 1] + tag, str(Claim(tag, seq, lineage, [e.number for e in writes]))
-    call = Call("claim", stream=record.name, client=client, seq=seq, lineage=m.lineage, source=record.last, target=tag, event=event)
+    record.claimed_at = m.now
+    _launch_claim(m, record, Claim("", seq, lineage, [e.number for e in writes]), writes)
+
+
+def _launch_claim(m: State, record: Record, made: Claim, writes: list[Entry]) -> None:
+    """The claim has an identity of its own, as it would shut out the stream's writes to the record's shard."""
+    tag = m.tag()
+    client, event = record.name[: record.name.rfind("/") + 1] + tag, str(made._replace(tag=tag))
+    call = Call("claim", stream=record.name, client=client, seq=made.seq, lineage=m.lineage, source=record.last, target=tag, event=event)
     m.launch(Flight(call, writes, record=record))
 
 
@@ -78,6 +86,8 @@ def claim_answered(m: State, flight: Flight, record: Record, answer: Answer | No
         _fail(m, flight, record, answer)
         return
     _learn(m, record, flight.call.event)
+    if not flight.entries:
+        record.told_under = flight.call.lineage
     first, end = flight.call.seq, flight.call.seq + len(flight.entries)
     for lane in m.lanes.values():  # One whose ids have failed meanwhile takes these in their turn.
         if lane.writes[0].record is not record or not (ids := lane.ids()) or any(e.is_listed() for e in ids):
@@ -104,6 +114,9 @@ def _learn(m: State, record: Record, event: str) -> None:
     made = parse_claim(event)
     record.claims, record.last = record.claims + 1, made.tag
     record.failures, record.retry_at, record.trouble = 0, 0, None
+    if made.farewell:
+        heed_farewell(m, record, made.numbers)
+        return
     for seq, number in enumerate(made.numbers, made.seq):
         if not (e := m.entries.get(number)) or e.record is not record:
             continue
@@ -119,3 +132,4 @@ def _fail(m: State, flight: Flight, record: Record, answer: Answer | None) -> No
         record.trouble = answer
     record.stale, record.retry_at = True, flight.sent_at + m.pause(record.failures, record.trouble)
     record.failures += 1
+    record.misses = MAX_MISSES if answer and answer.stuck else record.misses + 1

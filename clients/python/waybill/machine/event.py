@@ -7,6 +7,8 @@ from .state import MAX_ITEMS
 
 # It stands for the lineage in a claim that gives its writes up.
 NO_MORE_IDS = "expired"
+# Libraries that do not know this word take a farewell for a claim of no writes.
+_FAREWELL = " farewell"
 
 
 class Claim(NamedTuple):
@@ -15,16 +17,18 @@ class Claim(NamedTuple):
     seq: int
     lineage: str
     numbers: list[int]
+    # It gives no ids, and says that the writes below its last number have ended, apart from those that it lists.
+    farewell: bool = False
 
     def __str__(self) -> str:
         runs = ([number for _, number in run] for _, run in groupby(enumerate(self.numbers), lambda pair: pair[1] - pair[0]))
         ranges = (f"{run[0]}-{run[-1]}" if len(run) > 1 else str(run[0]) for run in runs)
-        return f"{self.tag} {self.seq} {self.lineage} {','.join(ranges)}"
+        return f"{self.tag} {self.seq} {self.lineage} {','.join(ranges)}{_FAREWELL if self.farewell else ''}"
 
 
 def parse_claim(event: str) -> Claim:
     """Returns a claim of no writes if no outbox wrote the event."""
-    words = event.split(" ")
+    words = event.removesuffix(_FAREWELL).split(" ")
     empty = Claim(words[0], 0, "", [])
     if len(words) != 4 or not _number_of(words[1]):
         return empty
@@ -35,7 +39,7 @@ def parse_claim(event: str) -> Claim:
         if not first or last < first or len(numbers) + last - first >= MAX_ITEMS:
             return empty
         numbers += range(first, last + 1)
-    return Claim(words[0], _number_of(words[1]), words[2], numbers)
+    return Claim(words[0], _number_of(words[1]), words[2], numbers, event.endswith(_FAREWELL))
 
 
 def _number_of(text: str) -> int:

@@ -37,6 +37,10 @@ class Record:
     trouble: Answer | None = None
     # The floor of a new write, by shard. It is kept only while the stream takes new writes.
     floors: dict[int, Floor] = field(default_factory=dict)
+    # The highest number of its writes that have ended, the lineage of this opening's last farewell, and a count of failed calls.
+    through: int = 0
+    told_under: str = ""
+    misses: int = 0
 
     def known(self) -> bool:
         return not self.stale and not self.busy

@@ -14,13 +14,14 @@ _MAX_BATCHES = 4
 _BATCH_SHARE = MAX_ITEMS // _MAX_BATCHES
 
 
-def send(m: State, lanes: list[Lane]) -> None:
+def send(m: State, lanes: list[Lane], held: bool) -> None:
+    """While writes are held, it only looks up and cancels."""
     free = [lane for lane in lanes if not lane.busy and m.due(lane.retry_at)]
-    _send_lanes(m, [lane for lane in free if not lane.in_trouble()], apart=False)
-    _send_lanes(m, sorted((lane for lane in free if lane.in_trouble()), key=lambda lane: lane.retry_at), apart=True)
+    _send_lanes(m, [lane for lane in free if not lane.in_trouble()], held, apart=False)
+    _send_lanes(m, sorted((lane for lane in free if lane.in_trouble()), key=lambda lane: lane.retry_at), held, apart=True)
 
 
-def _send_lanes(m: State, lanes: list[Lane], apart: bool) -> None:
+def _send_lanes(m: State, lanes: list[Lane], held: bool, apart: bool) -> None:
     """Gives the first lane that is left the next call, and has all others join it that need the same."""
     flights = [flight for flight in m.flights.values() if flight.lanes and flight.apart == apart]
     if (calls := len(flights)) >= _MAX_BATCHES or not lanes:
@@ -28,7 +29,7 @@ def _send_lanes(m: State, lanes: list[Lane], apart: bool) -> None:
     room = m.limit - sum(weight_of(flight.entries) for flight in flights if flight.call.kind == "send" and not apart)
     needs = [(lane, need) for lane in lanes if (need := _next_call(m, lane))]
     for i, (leader, kind) in enumerate(needs):
-        if calls == _MAX_BATCHES or leader.busy or kind == "send" and room <= 0:
+        if calls == _MAX_BATCHES or leader.busy or kind == "send" and (held or room <= 0):
             continue
         batch, size = Flight(Call(kind), apart=apart), 0
         for lane, need in needs[i:]:

@@ -6,6 +6,7 @@ from .floor import pass_floor
 from .lanes import Entry, Floor, Lane, Search
 from .lookback import was_found
 from .messages import Answer
+from .past import remember
 from .state import State
 
 _SENT_ELSEWHERE = Answer("EXPIRED", reason="another copy of the outbox's file may have sent this write, under an id that is no longer known")
@@ -38,6 +39,7 @@ def settle(m: State, lane: Lane) -> None:
 def _finish(m: State, e: Entry, result: Answer) -> None:
     e.result = result
     m.forget(e)
+    remember(m, e)
     m.changed[e.number] = e
 
 

@@ -19,6 +19,13 @@ class State:
     def __init__(self, name: str, max_in_flight: int, jitter: int, tag: Callable[[], str], epoch: int) -> None:
         self.name, self.max_in_flight, self.jitter, self.tag, self.epoch = name, max_in_flight, jitter, tag, epoch
         self.now = 0
+        # The tilde makes shards remember a stream's highest id after they have dropped its outcomes.
+        self.stream_prefix = f"{name}/~"
+        # The streams of the writes that have ended, the latest last. Only a file has copies, and so needs them.
+        self.ended: list[Record] = []
+        self.has_file = False
+        # The lineage in which their records lack no farewell, and the one that their misses count for.
+        self.told_under = self.telling_under = ""
         # The unsettled writes by number, and by shard. No lane is empty after a step.
         self.entries: dict[int, Entry] = {}
         self.lanes: dict[int, Lane] = {}
@@ -57,8 +64,7 @@ class State:
         self.refusal: Answer | None = None
 
     def new_stream(self) -> Record:
-        """The tilde makes shards remember the stream's highest id after they have dropped its outcomes."""
-        return Record(f"{self.name}/~{self.tag()[1:]}")
+        return Record(self.stream_prefix + self.tag()[1:])
 
     def shard_of(self, key: str) -> int:
         return hash_of(key) % self.shards if self.shards > 1 else 0

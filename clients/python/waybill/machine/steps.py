@@ -10,6 +10,7 @@ from .lanes import Entry, Lane, Record, by_number, weight_of
 from .lookback import needs_search
 from .messages import MILLISECOND, SECOND, Output, Reply, Write
 from .parts import would_cross
+from .past import owed_farewells, past_of, recall
 from .send import send
 from .settle import settle
 from .state import State
@@ -28,17 +29,19 @@ class Machine(State):
     """One opening of an outbox. Each `now` is from a clock that counts through sleep, and is never set."""
 
     def __init__(
-        self, name: str, max_in_flight: int, jitter: int, tag: Callable[[], str], writes: Iterable[Write], epoch: int, heard: int
+        self, name: str, max_in_flight: int, jitter: int, tag: Callable[[], str], writes: Iterable[Write], epoch: int, heard: int,
+        past: str | None,
     ) -> None:
         """The writes are in the order of their numbers. jitter scales each pause, in thousandths, and tag returns a new random text.
 
         epoch is what the device's wall clock read when `now` was 0, and heard what `last_heard` returned at the file's last commit.
+        past is what `last_past` returned then, or None if there is no file.
         """
         super().__init__(name, max_in_flight, jitter, tag, epoch)
-        self.recorded = heard
+        self.recorded, self.has_file = heard, past is not None
         # The writes of the last step.
         self._saving: list[Entry] = []
-        records: dict[str, Record] = {}
+        records = recall(self, past or "")
         for write in writes:
             if write.stream not in records:
                 records[write.stream] = Record(write.stream) if write.stream else self.new_stream()
@@ -50,12 +53,17 @@ class Machine(State):
         """The highest id that the file knows a shard to have recorded. The driver saves it with each commit."""
         return self.recorded
 
+    def last_past(self) -> str:
+        """A text with no blank and no "@". The driver saves it with each commit."""
+        return past_of(self)
+
     def token(self, issued: int, expires: int) -> None:
         """Calls now carry another token, with these times, or with 0 for none."""
         self.token_fades = self.token_ends = 0
         if expires:
             self.token_fades, self.token_ends = expires - min(_LAST_MOMENTS, max(expires - issued, 0) // 4), expires + SECOND
         self.greeted, self.token_call, self.greet_at = False, self.last_call, 0
+        self.telling_under = ""
         for lane in self.lanes.values():
             lane.retry_at = lane.writes[0].record.retry_at = 0
 
@@ -118,8 +126,9 @@ class Machine(State):
         lanes = self._settle_lanes() if self.in_touch() else []
         contact.greet(self)
         if self.in_touch():
-            claim(self, lanes)
-            send(self, lanes)
+            owed = owed_farewells(self)
+            claim(self, lanes, owed)
+            send(self, lanes, held=bool(owed))
         self._note_trouble()
         self._saving, self.changed = sorted(self.changed.values(), key=by_number), {}
         self.out.saves = [e.save() for e in self._saving]

@@ -1,6 +1,6 @@
 // A write that was saved without an id gets it by a conditional write to its stream's record, which only one copy of the file can win.
 
-import { claimOf, eventOf } from "./event.js";
+import { claimOf, eventOf, type Claim } from "./event.js";
 import type { Flight } from "./flight.js";
 import { aboveId, unusedSeq } from "./floor.js";
 import { byNumber, weightOf, type Entry, type Lane, type Stream } from "./lane.js";
@@ -8,6 +8,7 @@ import { cleared } from "./lookback.js";
 import type { Machine } from "./machine.js";
 import { divide, type Answer, type Reply } from "./messages.js";
 import { wouldCross } from "./parts.js";
+import { maxMisses } from "./past.js";
 import { maxItems } from "./send.js";
 import { isDecision, takeID } from "./settle.js";
 
@@ -16,9 +17,9 @@ const maxRecordCalls = 8;
 /** It stands for the lineage in a claim that gives its writes up. */
 const noMoreIDs = "expired";
 
-/** Makes the calls for the streams at the lanes' fronts. */
-export function claim(m: Machine, lanes: Lane[]): void {
-  const lanesOf = new Map<Stream, Lane[]>();
+/** Makes the calls for the streams that are owed a farewell, and for those at the lanes' fronts. */
+export function claim(m: Machine, lanes: Lane[], owed: Stream[]): void {
+  const lanesOf = new Map<Stream, Lane[]>(owed.map((s) => [s, []]));
   for (const l of lanes) {
     const its = lanesOf.get(l.writes[0].stream) ?? [];
     its.push(l);
@@ -32,6 +33,8 @@ export function claim(m: Machine, lanes: Lane[]): void {
     if (s.stale) { // The page starts with the last claim that is known, to show that it is still there.
       s.stale = false;
       m.launch({ kind: "read", stream: s.name, position: Math.max(s.claims, 1) }, { stream: s });
+    } else if (owed.includes(s)) {
+      launchClaim(m, s, m.past.farewell(s), []);
     } else if (its.some((l) => l.givingUp.length > 0)) {
       claimIDs(m, s, its, its.flatMap((l) => l.givingUp).sort(byNumber).slice(0, maxItems), noMoreIDs);
     } else {
@@ -78,7 +81,6 @@ function unclaimed(m: Machine, lanes: Lane[]): Entry[] {
   return writes.slice(0, count);
 }
 
-/** The claim has an identity of its own, as it would shut out the stream's writes to the record's shard. */
 function claimIDs(m: Machine, s: Stream, lanes: Lane[], writes: Entry[], listed: string): void {
   if (writes.length === 0) {
     return;
@@ -88,17 +90,25 @@ function claimIDs(m: Machine, s: Stream, lanes: Lane[], writes: Entry[], listed:
   m.high = seq + writes.length - 1;
   m.used += weightOf(writes);
   s.claimedAt = m.now;
+  launchClaim(m, s, { seq, lineage: listed, numbers: writes.map((e) => e.number) }, writes);
+}
+
+/** The claim has an identity of its own, as it would shut out the stream's writes to the record's shard. */
+function launchClaim(m: Machine, s: Stream, made: Omit<Claim, "tag">, writes: Entry[]): void {
   const [tag, name, lineage] = [m.config.tag(), s.name.slice(0, s.name.lastIndexOf("/") + 1), m.lineage];
-  const event = eventOf({ tag, seq, lineage: listed, numbers: writes.map((e) => e.number) });
+  const [seq, event] = [made.seq, eventOf({ ...made, tag })];
   m.launch({ kind: "claim", stream: s.name, client: name + tag, seq, lineage, from: s.last, to: tag, event }, { stream: s, entries: writes });
 }
 
-export function claimAnswered(m: Machine, f: Flight, { seq, event }: { seq: number; event: string }, a?: Answer): void {
+export function claimAnswered(m: Machine, f: Flight, { seq, lineage, event }: { seq: number; lineage: string; event: string }, a?: Answer): void {
   const s = f.stream!;
   if (a?.outcome !== "APPLIED") {
     return streamFailed(m, f, a);
   }
   learn(m, s, event);
+  if (f.entries.length === 0) {
+    s.toldUnder = lineage;
+  }
   for (const l of m.lanes.values()) { // A lane whose ids have failed meanwhile takes these in their turn.
     const ids = l.ids();
     if (l.writes[0].stream !== s || ids.length === 0 || ids.some((e) => e.isListed())) {
@@ -130,8 +140,11 @@ export function readAnswered(m: Machine, f: Flight, r?: Reply, refusal?: Answer)
 
 /** Takes the stream's next claim. */
 function learn(m: Machine, s: Stream, event: string): void {
-  const { tag, seq, lineage, numbers } = claimOf(event);
+  const { tag, seq, lineage, numbers, farewell } = claimOf(event);
   [s.claims, s.last, s.failures, s.retryAt, s.trouble] = [s.claims + 1, tag, 0, 0, undefined];
+  if (farewell) {
+    return m.past.heed(s, numbers);
+  }
   numbers.forEach((number, i) => {
     const e = m.entries.get(number);
     if (e?.stream === s && lineage === noMoreIDs) {
@@ -149,4 +162,5 @@ function streamFailed(m: Machine, f: Flight, a?: Answer): void {
     s.trouble = a;
   }
   [s.stale, s.retryAt] = [true, f.sentAt + m.pause(s.failures++, s.trouble)];
+  s.misses = a?.stuck ? maxMisses : s.misses + 1;
 }

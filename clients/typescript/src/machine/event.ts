@@ -1,6 +1,8 @@
 // A claim as an event in its stream's record, such as "K7Q2M4X9B3TA 1799070000123456 LINEAGE 1-16,20".
 
 const maxNumbers = 1000;
+/** Libraries that do not know this word take a farewell for a claim of no writes. */
+const farewellWord = " farewell";
 
 /** The writes' ids count up from seq. */
 export interface Claim {
@@ -8,9 +10,11 @@ export interface Claim {
   seq: number;
   lineage: string;
   numbers: number[];
+  /** It gives no ids, and says that the writes below its last number have ended, apart from those that it lists. */
+  farewell?: boolean;
 }
 
-export function eventOf({ tag, seq, lineage, numbers }: Claim): string {
+export function eventOf({ tag, seq, lineage, numbers, farewell }: Claim): string {
   const ranges: string[] = [];
   for (let i = 0; i < numbers.length; i++) {
     const first = numbers[i];
@@ -19,12 +23,13 @@ export function eventOf({ tag, seq, lineage, numbers }: Claim): string {
     }
     ranges.push(first === numbers[i] ? `${first}` : `${first}-${numbers[i]}`);
   }
-  return `${tag} ${seq} ${lineage} ${ranges.join(",")}`;
+  return `${tag} ${seq} ${lineage} ${ranges.join(",")}${farewell ? farewellWord : ""}`;
 }
 
 /** Returns a claim of no writes if no outbox wrote the event. */
 export function claimOf(event: string): Claim {
-  const words = event.split(" ");
+  const farewell = event.endsWith(farewellWord);
+  const words = (farewell ? event.slice(0, -farewellWord.length) : event).split(" ");
   const empty: Claim = { tag: words[0], seq: 0, lineage: "", numbers: [] };
   if (words.length !== 4 || numberOf(words[1]) === 0) {
     return empty;
@@ -40,7 +45,7 @@ export function claimOf(event: string): Claim {
       numbers.push(number);
     }
   }
-  return { tag: words[0], seq: numberOf(words[1]), lineage: words[2], numbers };
+  return { tag: words[0], seq: numberOf(words[1]), lineage: words[2], numbers, farewell };
 }
 
 function numberOf(text: string): number {

@@ -19,6 +19,10 @@ export class Stream {
   trouble?: Answer;
   /** The floor of a new write, by shard. It is kept only while the stream takes new writes. */
   readonly floors = new Map<number, Floor>();
+  // The highest number of its writes that have ended, the lineage of this opening's last farewell, and a count of failed calls.
+  through = 0;
+  toldUnder = "";
+  misses = 0;
 
   constructor(readonly name: string) {}
 

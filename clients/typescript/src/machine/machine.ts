@@ -11,6 +11,7 @@ import { needsSearch } from "./lookback.js";
 import { divide, millisecond, noState, refusesToken, second } from "./messages.js";
 import type { Answer, Config, Output, Reply, Request, Write } from "./messages.js";
 import { forget, visit, wouldCross } from "./parts.js";
+import { Past } from "./past.js";
 import { send } from "./send.js";
 import { settle } from "./settle.js";
 
@@ -44,6 +45,7 @@ export class Machine extends Contact {
   own: Stream;
   /** The highest id that the file knows a shard to have recorded. The driver saves it with each commit. */
   recorded: number;
+  readonly past: Past;
 
   #lastCall = 0;
   #out = noOutput();
@@ -57,7 +59,8 @@ export class Machine extends Contact {
     this.limit = this.leastLimit = Math.min(firstLimit, config.maxInFlight);
     this.own = this.#newStream();
     this.recorded = config.heard ?? 0;
-    const streams = new Map<string, Stream>();
+    this.past = new Past(this);
+    const streams = new Map(this.past.ended.map((s) => [s.name, s]));
     for (const write of writes) {
       const name = write.state.stream;
       const e = new Entry(write, streams.get(name) ?? (name ? new Stream(name) : this.#newStream()));
@@ -73,6 +76,7 @@ export class Machine extends Contact {
   token(issued: number, expires: number): void {
     this.noteTokenTimes(issued, expires);
     [this.greeted, this.tokenCall, this.greetAt] = [false, this.#lastCall, 0];
+    this.past.tellingUnder = "";
     for (const l of this.lanes.values()) {
       l.retryAt = l.writes[0].stream.retryAt = 0;
     }
@@ -157,8 +161,9 @@ export class Machine extends Contact {
     const lanes = this.inTouch() ? this.#settleLanes() : [];
     this.#greet();
     if (this.inTouch()) {
-      claim(this, lanes);
-      send(this, lanes);
+      const owed = this.past.owed();
+      claim(this, lanes, owed);
+      send(this, lanes, owed.length > 0);
     }
     this.#noteTrouble();
     this.#saving = [...this.changed].sort(byNumber);
@@ -216,8 +221,12 @@ export class Machine extends Contact {
   }
 
   /** The tilde makes shards remember the stream's highest id after they have dropped its outcomes. */
+  streamPrefix(): string {
+    return `${this.config.name}/~`;
+  }
+
   #newStream(): Stream {
-    return new Stream(`${this.config.name}/~${this.config.tag().slice(1)}`);
+    return new Stream(this.streamPrefix() + this.config.tag().slice(1));
   }
 
   /** A put asks three times. */

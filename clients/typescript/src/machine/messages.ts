@@ -15,6 +15,8 @@ export interface Config {
   epoch: number;
   /** What the machine's `recorded` was at the file's last commit. */
   heard?: number;
+  /** What the text of its `past` was then. It is undefined if there is no file. */
+  past?: string;
   /** Returns a new random text. */
   tag: () => string;
 }

@@ -33,14 +33,15 @@ class Batch implements Load {
   }
 }
 
-export function send(m: Machine, lanes: Lane[]): void {
+/** While writes are held, it only looks up and cancels. */
+export function send(m: Machine, lanes: Lane[], held: boolean): void {
   const ready = lanes.filter((l) => !l.busy && m.due(l.retryAt));
-  sendLanes(m, ready.filter((l) => !l.inTrouble()), false);
-  sendLanes(m, ready.filter((l) => l.inTrouble()).sort((a, b) => a.retryAt - b.retryAt), true);
+  sendLanes(m, ready.filter((l) => !l.inTrouble()), false, held);
+  sendLanes(m, ready.filter((l) => l.inTrouble()).sort((a, b) => a.retryAt - b.retryAt), true, held);
 }
 
 /** The first lane that is left gets the next call, and all others join it that need the same. */
-function sendLanes(m: Machine, lanes: Lane[], apart: boolean): void {
+function sendLanes(m: Machine, lanes: Lane[], apart: boolean, held: boolean): void {
   let [calls, room] = [0, m.limit];
   for (const f of m.flights.values()) {
     if (f.apart === apart) {
@@ -50,7 +51,7 @@ function sendLanes(m: Machine, lanes: Lane[], apart: boolean): void {
   }
   for (let i = 0; i < lanes.length && calls < maxBatches; i++) {
     const kind = nextCall(m, lanes[i]);
-    if (!kind || (kind === "send" && room <= 0)) {
+    if (!kind || (kind === "send" && (held || room <= 0))) {
       continue;
     }
     const b = new Batch(apart);

@@ -64,6 +64,7 @@ export function takeID(m: Machine, e: Entry): void {
 function finish(m: Machine, e: Entry, result: Answer): void {
   e.result = result;
   forget(m, e);
+  m.past.remember(e);
   m.changed.add(e);
 }
 

@@ -61,7 +61,7 @@ final class AsyncWriter extends Dispatcher<AsyncWriter.Put> {
         super(client);
         this.writer = writer;
         writer.turns.wakeBatches = () -> post(() -> { });
-        startMachine(new ArrayList<>(), 0);
+        startMachine(new ArrayList<>(), 0, null);
         start("waybill writes");
     }
 

@@ -86,9 +86,9 @@ abstract class Dispatcher<P extends Dispatcher.Put> {
         return trouble;
     }
 
-    final void startMachine(List<Queued> writes, long heard) {
+    final void startMachine(List<Queued> writes, long heard, String past) {
         long epoch = 1000 * System.currentTimeMillis() - Moment.micros();
-        machine = new Machine(name, MAX_IN_FLIGHT, 750 + (long) (501 * Math.random()), Writer::newTag, writes, epoch, heard);
+        machine = new Machine(name, MAX_IN_FLIGHT, 750 + (long) (501 * Math.random()), Writer::newTag, writes, epoch, heard, past);
         knownToken = null;
         noteToken();
     }

@@ -154,7 +154,7 @@ final class FileDispatcher extends Dispatcher<FileDispatcher.Put> {
         } catch (Damaged e) {
             fault = damage = e;
         }
-        startMachine(writes, queue.heard);
+        startMachine(writes, queue.heard, queue.past);
     }
 
     /** This follows a commit that may have been made. If the file can't tell yet, the waiting puts fail, and are in no doubt themselves. */
@@ -190,6 +190,7 @@ final class FileDispatcher extends Dispatcher<FileDispatcher.Put> {
         putsFailed = !puts.isEmpty();
         Output out = machine.step(now);
         queue.heard = machine.heard();
+        queue.past = machine.past();
         List<Entry> entries = new ArrayList<>();
         try {
             readInactive(out.saves, atHand);

@@ -59,8 +59,8 @@ final class Queue {
             this.last = last;
             this.count = count;
             this.owner = owner;
-            // The time is part of the random word, where older libraries pass it over.
-            text = last + " " + count + " " + Writer.newTag() + "@" + heard + " " + owner;
+            // The past and the time are part of the random word, where older libraries pass them over.
+            text = last + " " + count + " " + Writer.newTag() + "!" + past + "@" + heard + " " + owner;
         }
     }
 
@@ -126,6 +126,8 @@ final class Queue {
 
     /** The highest id that the outbox knows a shard to have recorded. Each commit saves it. */
     long heard;
+    /** What the machine remembers of the writes that have ended. Each commit saves that too. */
+    String past = "";
 
     private final Storage storage;
     private Room room;
@@ -282,6 +284,7 @@ final class Queue {
         }
         String[] change = parts[2].split("@");
         heard = change.length > 1 ? Long.parseLong(change[1]) : 0;
+        past = change[0].replaceFirst("[^!]*!?", "");
         return Long.parseLong(parts[0]);
     }
 

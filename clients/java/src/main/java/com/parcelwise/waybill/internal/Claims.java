@@ -22,9 +22,12 @@ final class Claims {
         contact = machine.contact;
     }
 
-    /** Makes the calls for the streams at the lanes' fronts. */
-    void claim(List<Lane> lanes) {
+    /** Makes the calls for the streams that are owed a farewell, and for those at the lanes' fronts. */
+    void claim(List<Lane> lanes, List<Stream> owed) {
         Map<Stream, List<Lane>> lanesOf = new LinkedHashMap<>();
+        for (Stream stream : owed) {
+            lanesOf.put(stream, new ArrayList<>());
+        }
         for (Lane lane : lanes) {
             if (!lanesOf.containsKey(lane.first().record)) {
                 lanesOf.put(lane.first().record, new ArrayList<>());
@@ -45,6 +48,8 @@ final class Claims {
                 Flight read = new Flight(Kind.READ, stream);
                 read.call.position = Math.max(stream.claims, 1); // The page starts with the last claim that is known, to show that it is still there.
                 machine.launch(read);
+            } else if (owed.contains(stream)) {
+                launchClaim(stream, machine.past.farewell(stream), new ArrayList<>());
             } else if (!givingUp.isEmpty()) {
                 claimIds(stream, lanesOf.get(stream), givingUp, NO_MORE_IDS);
             } else {
@@ -60,6 +65,9 @@ final class Claims {
             return;
         }
         learn(flight.stream, flight.call.event);
+        if (flight.writes.isEmpty()) {
+            flight.stream.toldUnder = flight.call.lineage;
+        }
         long first = flight.call.seq, end = first + flight.writes.size();
         for (Lane lane : machine.lanes.values()) {
             // A lane whose ids have failed meanwhile takes these in their turn.
@@ -140,7 +148,6 @@ final class Claims {
         return seq;
     }
 
-    /** The claim goes under an identity of its own, as it would shut out the stream's writes to the record's shard. */
     private void claimIds(Stream stream, List<Lane> lanes, List<Pending> writes, String lineage) {
         if (writes.isEmpty()) {
             return;
@@ -158,10 +165,15 @@ final class Claims {
         for (Pending write : writes) {
             claim.numbers.add(write.number);
         }
+        launchClaim(stream, claim, writes);
+    }
+
+    /** The claim goes under an identity of its own, as it would shut out the stream's writes to the record's shard. */
+    private void launchClaim(Stream stream, Claim claim, List<Pending> writes) {
         Flight flight = new Flight(Kind.CLAIM, stream);
         flight.writes.addAll(writes);
         flight.call.client = stream.name.substring(0, stream.name.lastIndexOf('/') + 1) + claim.tag;
-        flight.call.seq = seq;
+        flight.call.seq = claim.seq;
         flight.call.lineage = contact.lineage;
         flight.call.from = stream.last;
         flight.call.to = claim.tag;
@@ -176,6 +188,10 @@ final class Claims {
         stream.last = claim.tag;
         stream.failures = stream.retryAt = 0;
         stream.trouble = null;
+        if (claim.isFarewell) {
+            machine.past.heed(stream, claim.numbers);
+            return;
+        }
         for (int i = 0; i < claim.numbers.size(); i++) {
             Pending write = machine.pending.get(claim.numbers.get(i));
             if (write == null || write.record != stream) {
@@ -198,6 +214,7 @@ final class Claims {
         }
         stream.stale = true;
         stream.retryAt = flight.sentAt + machine.pause(stream.failures++, stream.trouble);
+        stream.misses = answer != null && answer.stuck ? Past.MAX_MISSES : stream.misses + 1;
     }
 
     private static boolean anyIsListed(List<Pending> writes) {

@@ -36,9 +36,12 @@ public final class Machine {
     private final Sending sending = new Sending(this);
     private final Answers answers = new Answers(this);
 
+    final Past past;
+
     final Tags tags;
     final long maxInFlight, firstLimit, epoch;
-    private final String name;
+    /** The tilde makes shards remember a stream's highest id after they have dropped its outcomes. */
+    final String streamPrefix;
     private final long jitter;
 
     long now;
@@ -62,17 +65,19 @@ public final class Machine {
     /**
      * Starts from the unsettled writes, in the order of their numbers. Jitter scales each pause, in thousandths. Epoch is what
      * the device's wall clock read when "now" was 0, and heard is what heard() returned at the file's last commit.
+     * The last is what past() returned then, or null if there is no file.
      */
-    public Machine(String name, long maxInFlight, long jitter, Tags tags, List<Queued> writes, long epoch, long heard) {
+    public Machine(String name, long maxInFlight, long jitter, Tags tags, List<Queued> writes, long epoch, long heard, String pastText) {
         recorded = heard;
         this.epoch = epoch;
-        this.name = name;
+        streamPrefix = name + "/~";
         this.maxInFlight = maxInFlight;
         this.jitter = jitter;
         this.tags = tags;
         limit = firstLimit = Math.min(FIRST_LIMIT, maxInFlight);
         own = newStream();
-        Map<String, Stream> streams = new HashMap<>();
+        past = new Past(this, pastText);
+        Map<String, Stream> streams = past.byName();
         for (Queued queued : writes) {
             if (!streams.containsKey(queued.stream)) {
                 streams.put(queued.stream, queued.stream.isEmpty() ? newStream() : new Stream(queued.stream));
@@ -90,9 +95,15 @@ public final class Machine {
         return recorded;
     }
 
+    /** A text with no blank and no "@". The driver saves it with each commit. */
+    public String past() {
+        return past.text();
+    }
+
     /** Says that calls now carry another token, with these times, or with 0 for none. */
     public void token(long issued, long expires) {
         contact.token(issued, expires);
+        past.tellingUnder = "";
         for (Lane lane : lanes.values()) {
             lane.retryAt = lane.first().record.retryAt = 0;
         }
@@ -187,8 +198,9 @@ public final class Machine {
         List<Lane> left = contact.inTouch() ? settleLanes() : new ArrayList<>();
         contact.greet();
         if (contact.inTouch()) {
-            claims.claim(left);
-            sending.send(left);
+            List<Stream> owed = past.owed();
+            claims.claim(left, owed);
+            sending.send(left, !owed.isEmpty());
         }
         noteTrouble();
 
@@ -373,8 +385,7 @@ public final class Machine {
         return KeyHash.shardOf(key, contact.shards);
     }
 
-    /** The tilde makes shards remember the stream's highest id after they have dropped its outcomes. */
     private Stream newStream() {
-        return new Stream(name + "/~" + tags.next().substring(1));
+        return new Stream(streamPrefix + tags.next().substring(1));
     }
 }

@@ -22,7 +22,8 @@ final class Sending {
         this.machine = machine;
     }
 
-    void send(List<Lane> lanes) {
+    /** While writes are held, it only looks up and cancels. */
+    void send(List<Lane> lanes, boolean held) {
         List<Lane> sound = new ArrayList<>(), troubled = new ArrayList<>();
         for (Lane lane : lanes) {
             if (!lane.busy && machine.due(lane.retryAt)) {
@@ -30,12 +31,12 @@ final class Sending {
             }
         }
         Collections.sort(troubled, (a, b) -> Long.compare(a.retryAt, b.retryAt));
-        sendLanes(sound, false);
-        sendLanes(troubled, true);
+        sendLanes(sound, false, held);
+        sendLanes(troubled, true, held);
     }
 
     /** Gives the first lane that is left the next call, and has all others join it that need the same. */
-    private void sendLanes(List<Lane> lanes, boolean apart) {
+    private void sendLanes(List<Lane> lanes, boolean apart, boolean held) {
         long calls = 0, room = machine.limit;
         for (Flight flight : machine.flights.values()) {
             if (!flight.lanes.isEmpty() && flight.apart == apart) {
@@ -45,7 +46,7 @@ final class Sending {
         }
         for (int i = 0; i < lanes.size() && calls < MAX_BATCHES; i++) {
             Kind kind = nextCall(lanes.get(i));
-            if (kind == null || kind == Kind.SEND && room <= 0) {
+            if (kind == null || kind == Kind.SEND && (held || room <= 0)) {
                 continue;
             }
             Flight batch = new Flight(kind);

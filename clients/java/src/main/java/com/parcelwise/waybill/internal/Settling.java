@@ -52,6 +52,7 @@ final class Settling {
     private void finish(Pending write, Answer result) {
         write.result = result;
         machine.forget(write);
+        machine.past.remember(write);
         machine.save(write);
     }
 

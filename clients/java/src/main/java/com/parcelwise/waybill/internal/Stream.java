@@ -16,6 +16,10 @@ final class Stream {
     Answer trouble;
     /** The floor of a new write, by shard. It is kept only while the stream takes new writes. */
     final Map<Long, Floor> floors = new HashMap<>();
+    /** The highest number of its writes that have ended, and a count of failed calls. */
+    long through, misses;
+    /** The lineage of this opening's last farewell. */
+    String toldUnder = "";
 
     Stream(String name) {
         this.name = name;

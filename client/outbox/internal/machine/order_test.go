@@ -1,0 +1,39 @@
+package machine
+
+import (
+	"slices"
+
+	"github.com/parcelwise/waybill/api"
+)
+
+// downSinceTheLoss returns the shards that have been without an owner under the present lineage.
+func (c *cluster) downSinceTheLoss() []*shard {
+	return slices.DeleteFunc(slices.Clone(c.shards), func(s *shard) bool { return s.downUntil <= max(c.restoredAt, c.recoveredAt) })
+}
+
+// checkOrderAcrossCopies holds that no copy of the file sends a write behind a later one of its queue, also if that write
+// has ended in a history that is gone. It passes over the cases that journal/bugs/undone-write-passes-a-later-one.md leaves open.
+func (w *world) checkOrderAcrossCopies() {
+	applied := map[*scan]record{}
+	for _, s := range w.shards {
+		for _, r := range s.log {
+			applied[r.scan] = r
+		}
+	}
+	for _, s := range w.scans {
+		for _, earlier := range s.behind {
+			first, second := applied[s], applied[earlier]
+			if first.place == 0 || second.place < first.place || earlier.mayDouble || earlier.old {
+				continue
+			}
+			claims := w.shardOf(api.ClaimKey(earlier.stream))
+			claimedFirst, farewellLost, claimsDown := second.seq <= first.at, claims.recoveredAt >= first.at, slices.Contains(first.outages, claims)
+			// The two share a shard only by a part, and the earlier one's home was recovered once both had applied.
+			home := w.shardOf(earlier.key)
+			undoneAlone := home != w.shardOf(s.key) && home.recoveredAt >= first.at
+			if !claimedFirst && !farewellLost && !claimsDown && !undoneAlone {
+				w.t.Fatalf("%s applied before %s, which an older copy of the file then sent", s.name, earlier.name)
+			}
+		}
+	}
+}

@@ -1,0 +1,63 @@
+"""Farewells. Under each new lineage the file says which writes have ended, so that no older copy sends one behind a later write."""
+
+import re
+
+from .event import Claim
+from .lanes import Entry, Record
+from .state import MAX_ITEMS, State
+
+# It bounds the streams that the file remembers.
+_MAX_PAST = 16
+# After so many failed calls, or once its shard is stuck, a farewell is left to the next opening or the next lineage.
+MAX_MISSES = 8
+
+
+def past_of(m: State) -> str:
+    lineage = re.split(r"[^A-Za-z0-9_-]", m.told_under)[0]  # A gateway might tell one that would damage the file.
+    return ",".join([lineage, *(f"{record.name.removeprefix(m.stream_prefix)}:{record.through}" for record in m.ended)])
+
+
+def recall(m: State, text: str) -> dict[str, Record]:
+    """Takes what past_of has returned, and returns its streams by name."""
+    m.told_under, *words = text.split(",")
+    m.ended = [Record(m.stream_prefix + tag, through=int(through)) for tag, through in (word.split(":") for word in words)]
+    return {record.name: record for record in m.ended}
+
+
+def remember(m: State, e: Entry) -> None:
+    """This is for a write that has ended."""
+    record = e.record
+    if not m.has_file or not record.name.startswith(m.stream_prefix):
+        return
+    if not m.ended:
+        m.told_under = m.lineage
+    record.through = max(record.through, e.number)
+    if record not in m.ended:
+        m.ended, record.misses = [*m.ended, record][-_MAX_PAST:], 0
+
+
+def owed_farewells(m: State) -> list[Record]:
+    """The streams whose farewells must come before the next write."""
+    if m.told_under == m.lineage:
+        return []
+    if m.telling_under != m.lineage:
+        m.telling_under = m.lineage
+        for record in m.ended:
+            record.misses = record.retry_at = 0
+    if not (untold := [record for record in m.ended if record.told_under != m.lineage]):
+        m.told_under = m.lineage
+    return [record for record in untold if record.misses < MAX_MISSES]
+
+
+def farewell(m: State, record: Record) -> Claim:
+    """It lists the stream's unsettled writes up to the last that has ended, and then the number after that."""
+    numbers = sorted(e.number for e in m.entries.values() if e.record is record and e.number < record.through)
+    return Claim("", m.next_seq(), m.lineage, [*numbers, record.through + 1][:MAX_ITEMS], farewell=True)
+
+
+def heed_farewell(m: State, record: Record, numbers: list[int]) -> None:
+    """Gives up the writes that have ended in another copy of the file. One that has an id still gets that id's result."""
+    listed = set(numbers)
+    for e in m.entries.values():
+        if e.record is record and e.number < numbers[-1] and e.number not in listed:
+            e.given_up = True

@@ -1,0 +1,82 @@
+// Farewells. Under each new lineage the file says which writes have ended, so that no older copy sends one behind a later write.
+
+import type { Claim } from "./event.js";
+import { Stream, type Entry } from "./lane.js";
+import type { Machine } from "./machine.js";
+import { maxItems } from "./send.js";
+
+/** It bounds the streams that the file remembers. */
+const maxPast = 16;
+/** After so many failed calls, or once its shard is stuck, a farewell is left to the next opening or the next lineage. */
+export const maxMisses = 8;
+
+/** What the machine knows of the writes that have ended. */
+export class Past {
+  /** Their streams, the latest last. */
+  ended: Stream[];
+  /** The lineage in which the records lack no farewell. */
+  #toldUnder: string;
+  /** The lineage that the misses count for. A new token starts that count anew. */
+  tellingUnder = "";
+
+  constructor(readonly m: Machine) {
+    const [toldUnder, ...words] = (m.config.past ?? "").split(",");
+    this.#toldUnder = toldUnder;
+    this.ended = words.map((word) => {
+      const [tag, through] = word.split(":");
+      return Object.assign(new Stream(m.streamPrefix() + tag), { through: Number(through) });
+    });
+  }
+
+  /** It has no blank and no "@". The driver saves it with each commit. */
+  text(): string {
+    const [lineage] = this.#toldUnder.split(/[^\w-]/); // A gateway might tell one that would damage the file.
+    return [lineage, ...this.ended.map((s) => `${s.name.slice(this.m.streamPrefix().length)}:${s.through}`)].join(",");
+  }
+
+  /** This is for a write that has ended. */
+  remember({ stream: s, number }: Entry): void {
+    if (this.m.config.past === undefined || !s.name.startsWith(this.m.streamPrefix())) {
+      return;
+    }
+    if (this.ended.length === 0) {
+      this.#toldUnder = this.m.lineage;
+    }
+    s.through = Math.max(s.through, number);
+    if (!this.ended.includes(s)) {
+      [this.ended, s.misses] = [[...this.ended, s].slice(-maxPast), 0];
+    }
+  }
+
+  /** Returns the streams whose farewells must come before the next write. */
+  owed(): Stream[] {
+    const { lineage } = this.m;
+    if (this.#toldUnder === lineage) {
+      return [];
+    }
+    if (this.tellingUnder !== lineage) {
+      this.tellingUnder = lineage;
+      this.ended.forEach((s) => (s.misses = s.retryAt = 0));
+    }
+    const untold = this.ended.filter((s) => s.toldUnder !== lineage);
+    if (untold.length === 0) {
+      this.#toldUnder = lineage;
+    }
+    return untold.filter((s) => s.misses < maxMisses);
+  }
+
+  /** It lists the stream's unsettled writes up to the last that has ended, and then the number after that. */
+  farewell(s: Stream): Omit<Claim, "tag"> {
+    const open = [...this.m.entries.values()].filter((e) => e.stream === s && e.number < s.through).map((e) => e.number);
+    const numbers = [...open, s.through + 1].sort((a, b) => a - b).slice(0, maxItems);
+    return { seq: this.m.nextSeq(), lineage: this.m.lineage, numbers, farewell: true };
+  }
+
+  /** Gives up the writes that have ended in another copy of the file. One that has an id still gets that id's result. */
+  heed(s: Stream, numbers: number[]): void {
+    const listed = new Set(numbers);
+    for (const e of this.m.entries.values()) {
+      e.givenUp ||= e.stream === s && e.number < numbers[numbers.length - 1] && !listed.has(e.number);
+    }
+  }
+}
