@@ -32,7 +32,8 @@ type Result struct {
 	ID client.ID
 	// Results is as in [client.Receipt], if the write applied.
 	Results []*api.Result
-	// With has the results of each part. It is empty if the answer was looked up under a token that is limited to prefixes.
+	// With has the results of each part. It is empty if the token is limited to prefixes, and the answer could only be looked up:
+	// the id's window had closed, or no copy of the write got an answer.
 	With []*api.PartResults
 	// Err is nil if the write applied. Otherwise it is a [*client.RefusedError] that matches:
 	//
@@ -204,5 +205,6 @@ func machineAnswer(a *api.Answer) machine.Answer {
 		Position: int64(a.GetPosition()), Stuck: a.GetStuck(), OutOfScope: a.GetOutOfScope(),
 		Detail:   &api.Answer{Results: a.GetResults(), With: a.GetWith(), FailedPart: a.FailedPart, FailedOp: a.FailedOp, Current: a.Current},
 		KeptFrom: int64(a.GetKeptFrom()), ClaimsLost: int64(a.GetClaimsLost()),
+		WithoutParts: a.GetOutcome() == api.Outcome_APPLIED && len(a.With) == 0 || a.FailedPart != nil && a.Current == nil,
 	}
 }

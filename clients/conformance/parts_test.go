@@ -31,6 +31,7 @@ var partCases = []testCase{
 	{"parts-cancel-spares-a-waiting-retry", time.Hour, partsCancelSparesAWaitingRetry},
 	{"parts-random-order", time.Hour, randomOrder},
 	{"parts-narrow-token", time.Hour, partsNarrowToken},
+	{"parts-narrow-and-unheard", time.Hour, partsNarrowAndUnheard},
 	{"parts-outbox-backlog", time.Hour, partsOutboxBacklog},
 	{"parts-outbox-killed", window, partsOutboxKilled},
 	{"parts-outbox-recovered", time.Minute, partsOutboxRecovered},
@@ -232,6 +233,21 @@ func partsCancelSparesAWaitingRetry(t *testing.T, r *rig) {
 	held.mended.Store(true)
 	requireApplied(t, waiting(), collected(1)...)
 	requireOutcome(t, later(), "APPLIED", "")
+}
+
+// partsNarrowAndUnheard loses two answers to each write. A look-up then lacks the part's values, and one more copy must get them.
+func partsNarrowAndUnheard(t *testing.T, r *rig) {
+	var copies atomic.Int64
+	r.network.decideFates(func(i item) fate { return fate{unheard: i.isWrite() && i.Key == parcel && copies.Add(1) <= 2} })
+	settings, _ := withOutbox(t)
+	settings["token"] = r.issueNarrow(device)
+	d, covered := r.start(settings), keyIn(1, "parcel/")
+	for i, verb := range verbs {
+		copies.Store(0)
+		got := d.issue(verb, with(record(parcel, collect(verb)...), record(covered, collect(verb)...)))()
+		require.Equal(t, [][]string{collected(i + 1)}, got.Parts, verb)
+	}
+	r.requireStored(covered, verbs...)
 }
 
 // These three records of a round are in different shards.

@@ -9,7 +9,7 @@ from waybill.machine import Answer, Machine, Reply, Write
 
 NAMES = {
     "source": "from", "target": "to", "part_keys": "with", "floor_lineage": "floorLineage",
-    "wake_at": "wakeAt", "out_of_scope": "outOfScope", "kept_from": "keptFrom", "claims_lost": "claimsLost",
+    "wake_at": "wakeAt", "out_of_scope": "outOfScope", "kept_from": "keptFrom", "claims_lost": "claimsLost", "without_parts": "withoutParts",
 }
 FIELDS = {its: name for name, its in NAMES.items()}
 

@@ -74,6 +74,7 @@ def _answer_of(body: dict[str, Any]) -> Answer:
     return Answer(
         body["outcome"], get("cause", ""), get("reason", ""), int(get("position", 0)), get("stuck", False),
         get("checksum", ""), body, get("outOfScope", False), int(get("keptFrom", 0)), int(get("claimsLost", 0)),
+        body["outcome"] == "APPLIED" and not get("with") or "failedPart" in body and "current" not in body,
     )
 
 

@@ -64,5 +64,6 @@ function answerOf(body: Body): Answer {
   return {
     outcome, cause, reason, stuck, outOfScope, checksum, results, with: parts, failedPart, failedOp, current,
     position: Number(position ?? 0), keptFrom: Number(keptFrom ?? 0), claimsLost: Number(claimsLost ?? 0),
+    withoutParts: outcome === "APPLIED" ? !parts?.length : failedPart !== undefined && current === undefined,
   };
 }

@@ -5,6 +5,9 @@ import "slices"
 // The limit grows while batches are answered within the one time, and halves if they take the other.
 const quickBatch, slowBatch = 2 * second, 4 * second
 
+// maxResends bounds the tries for the values of a write's parts, as a gateway may lose every answer to that write.
+const maxResends = 3
+
 // silent is the trouble of a lane whose look-ups are answered, and whose write is not.
 var silent = &Answer{Outcome: "UNKNOWN", Cause: "UNREACHABLE", Reason: "the cluster is in reach, but this write gets no answer: a gateway may refuse it"}
 
@@ -66,6 +69,8 @@ func (m *Machine) take(f *flight, i int, a *Answer) bool {
 		e.answer, e.cancelled = e.invalid, a.Cause == "CANCELLED"
 	case a.Cause == "CANCELLED" && f.kind == Look && !e.cancelled && f.lanes[i].silences == 0:
 		e.cancelled, e.resend = true, true
+	case a.WithoutParts && f.kind == Look && m.mayTellParts(e):
+		e.resends, e.resend = e.resends+1, true
 	case a.Cause == "NEVER_ARRIVED" && m.justExpired(e):
 		e.expired = true
 		return false
@@ -76,6 +81,11 @@ func (m *Machine) take(f *flight, i int, a *Answer) bool {
 		return false
 	}
 	return true
+}
+
+// mayTellParts reports whether another copy of e may get the values of its parts, which a token with prefixes hides from a look-up.
+func (m *Machine) mayTellParts(e *entry) bool {
+	return len(e.With) > 0 && e.resends < maxResends && e.invalid == nil && !e.expired && e.Seq+m.window >= m.latest()
 }
 
 // justExpired reports whether an id that was given together with e's may still apply. This file may be a copy that lacks it.

@@ -74,6 +74,8 @@ type cluster struct {
 	applied               int
 	// tables is set if the shards have stream tables, as from format 9 on.
 	tables bool
+	// hidesParts is set if the token has prefixes.
+	hidesParts bool
 	// folded is the seq up to which the tables have folded all streams.
 	folded int64
 	// missed has the scans whose stream was searched in their shard, with no sign, at a time when the shard did not have them.
@@ -358,6 +360,7 @@ func (c *cluster) serve(call Call, scans []*scan) *Reply {
 			if a == (Answer{Outcome: "EXPIRED"}) && id.Seq >= keptFrom && c.hasLostNothingSince(s, id) && s.latest[id.Client] < id.Seq {
 				a = refusal(api.Cause_NEVER_ARRIVED)
 			}
+			a.WithoutParts = c.hidesParts && scans[i].with != nil && (a.Outcome == "APPLIED" || a.Cause == "CONDITION_FAILED")
 			if id.Doubted {
 				a = c.doubt(id, scans[i], a)
 			}

@@ -36,8 +36,10 @@ type entry struct {
 	expired         bool
 	// cancelled says that this cancel has left a record.
 	cancelled bool
-	// resend says that a look-up has found a cancel, which may be an earlier opening's. One more copy shows whether the write is invalid.
+	// resend says that one more copy may tell what a look-up could not: that a cancel was of an invalid write, or the values of its parts.
 	resend bool
+	// resends counts the look-ups that were passed over for those values.
+	resends int64
 
 	result *Answer
 }

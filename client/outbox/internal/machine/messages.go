@@ -76,6 +76,8 @@ type Answer struct {
 	// For an id with a lineage, KeptFrom is where a search above that id must begin.
 	KeptFrom   int64 `json:"keptFrom,omitempty"`
 	ClaimsLost int64 `json:"claimsLost,omitempty"`
+	// WithoutParts says that it is APPLIED and has no results of parts, or blames a part and does not tell what its field held.
+	WithoutParts bool `json:"withoutParts,omitempty"`
 	// Detail is the driver's. It comes back in the result.
 	Detail any `json:"-"`
 }

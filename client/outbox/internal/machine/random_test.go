@@ -114,7 +114,7 @@ func play(t testing.TB, seed uint64, mix string) *world {
 		w.fast = pick(w, 5, 30)
 	}
 	if has("parts") {
-		w.parts = pick(w, 10, 50)
+		w.parts, w.hidesParts = pick(w, 10, 50), seed%8 >= 4
 	}
 	w.tables = has("tables")
 	first := w.newDevice(file{})

@@ -64,6 +64,20 @@ func withIDs(d *device, keys ...string) {
 	d.close()
 }
 
+// loseAnswersWithParts puts a write with a part under a token with prefixes, and loses the answers to its first copies.
+func loseAnswersWithParts(w *world, d *device, count int) {
+	w.hidesParts = true
+	w.intercept = func(call Call) (*Reply, bool) {
+		lost := call.Kind == Send && w.calls[Send] <= count
+		if lost {
+			w.serve(call, w.scans)
+		}
+		return nil, lost
+	}
+	d.scanWith(here, there)
+	w.drain(20 * second)
+}
+
 // hear has d send a write, whose answer tells a time that is fast by so much.
 func hear(w *world, d *device, fast int64) {
 	w.intercept = func(call Call) (*Reply, bool) {
@@ -256,6 +270,17 @@ var stories = []story{
 		w.recover(w.shardOf(here), 0)
 		d.open()
 	}, "LOST APPLIED"},
+	{"parts-hidden", "Two answers are lost, and the token hides a part's values from the look-up. One more copy gets them.", func(w *world, d *device) {
+		loseAnswersWithParts(w, d, 2)
+		w.expect(Send, 3)
+		if w.scans[0].results[0].WithoutParts {
+			w.t.Fatal("the result lacks its part's values")
+		}
+	}, "APPLIED"},
+	{"parts-hidden-for-good", "Every answer to a write is lost. After a few more copies, it ends without its part's values.", func(w *world, d *device) {
+		loseAnswersWithParts(w, d, 1000)
+		w.expect(Look, maxResends+1)
+	}, "APPLIED"},
 	{"undone-and-passed", "A restore undoes a write, and a later opening sends the next. A backup of the file then gives the first up.", func(w *world, d *device) {
 		d.scanOffline(here)
 		backup, cut := d.copy(), w.now

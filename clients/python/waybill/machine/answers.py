@@ -8,6 +8,8 @@ from .state import MAX_REQUEST, State
 
 # The limit grows while batches are answered within the one time, and halves if they take the other.
 _QUICK_BATCH, _SLOW_BATCH = 2 * SECOND, 4 * SECOND
+# It bounds the tries for the values of a write's parts, as a gateway may lose every answer to that write.
+_MAX_RESENDS = 3
 
 _SILENT = Answer("UNKNOWN", "UNREACHABLE", "the cluster is in reach, but this write gets no answer: a gateway may refuse it")
 _OVERSIZE = Answer("INVALID", "TOO_LARGE", "the write is larger than any request that a node takes")
@@ -66,6 +68,8 @@ def _take(m: State, flight: Flight, i: int, answer: Answer) -> bool:
         e.answer, e.cancelled = e.invalid, cause == "CANCELLED"
     elif cause == "CANCELLED" and kind == "look" and not e.cancelled and not flight.lanes[i].silences:
         e.cancelled = e.resend = True
+    elif answer.without_parts and kind == "look" and _may_tell_parts(m, e):
+        e.resends, e.resend = e.resends + 1, True
     elif cause == "NEVER_ARRIVED" and _just_expired(m, e):
         e.expired = True
         return False
@@ -75,6 +79,11 @@ def _take(m: State, flight: Flight, i: int, answer: Answer) -> bool:
     else:
         return False
     return True
+
+
+def _may_tell_parts(m: State, e: Entry) -> bool:
+    """Whether another copy may get the values of e's parts, which a token with prefixes hides from a look-up."""
+    return bool(e.part_keys) and e.resends < _MAX_RESENDS and not e.invalid and not e.expired and e.seq + m.window >= m.latest()
 
 
 def _just_expired(m: State, e: Entry) -> bool:

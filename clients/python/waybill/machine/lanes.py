@@ -51,7 +51,7 @@ class Entry(Save):
 
     __slots__ = (
         "record", "home", "visits", "weight", "is_new", "claimed", "listed_seq", "listed_lineage", "given_up", "absent_under", "undoubted",
-        "answer", "invalid", "expired", "cancelled", "resend",
+        "answer", "invalid", "expired", "cancelled", "resend", "resends",
     )
 
     def __init__(self, w: Write, record: Record) -> None:
@@ -79,8 +79,10 @@ class Entry(Save):
         self.expired = False
         # That cancel has left a record.
         self.cancelled = False
-        # A look-up has found a cancel, which may be an earlier opening's. One more copy shows whether the write is invalid.
+        # One more copy may tell what a look-up could not: that a cancel was of an invalid write, or the values of its parts.
         self.resend = False
+        # The look-ups that were passed over for those values.
+        self.resends = 0
 
     def is_listed(self) -> bool:
         """Whether the record has an id for it that it has not taken."""

@@ -21,6 +21,8 @@ class Answer:
     # A search could have found no id below the first, and the stream's claims from before the second may be lost.
     kept_from: int = 0
     claims_lost: int = 0
+    # It is APPLIED and has no results of parts, or blames a part and does not tell what its field held.
+    without_parts: bool = False
 
     def is_decision(self) -> bool:
         """Whether it is a write's result, whatever else is known."""

@@ -12,6 +12,8 @@ import { needsRecord } from "./settle.js";
 // The limit grows while batches are answered within the one time, and halves if they take the other.
 const quickBatch = 2 * second;
 const slowBatch = 4 * second;
+/** It bounds the tries for the values of a write's parts, as a gateway may lose every answer to that write. */
+const maxResends = 3;
 
 /** The trouble of a lane whose look-ups are answered, and whose write is not. */
 const silent: Answer = { outcome: "UNKNOWN", cause: "UNREACHABLE", reason: "the cluster is in reach, but this write gets no answer: a gateway may refuse it" };
@@ -71,6 +73,8 @@ function take(m: Machine, f: Flight, l: Lane, e: Entry, a: Answer): boolean {
     [e.answer, e.cancelled] = [e.invalid, a.cause === "CANCELLED"];
   } else if (a.cause === "CANCELLED" && f.call.kind === "look" && !e.cancelled && l.silences === 0) {
     e.cancelled = e.resend = true;
+  } else if (a.withoutParts && f.call.kind === "look" && mayTellParts(m, e)) {
+    [e.resends, e.resend] = [e.resends + 1, true];
   } else if (a.cause === "NEVER_ARRIVED" && justExpired(m, e)) {
     e.expired = true;
     return false;
@@ -81,6 +85,11 @@ function take(m: Machine, f: Flight, l: Lane, e: Entry, a: Answer): boolean {
     return false;
   }
   return true;
+}
+
+/** Whether another copy may get the values of e's parts, which a token with prefixes hides from a look-up. */
+function mayTellParts(m: Machine, e: Entry): boolean {
+  return Boolean(e.with?.length) && e.resends < maxResends && !e.invalid && !e.expired && e.state.seq + m.window >= m.latest();
 }
 
 /** Whether an id that was given together with e's may still apply. This file may be a copy that lacks it. */

@@ -61,8 +61,10 @@ export class Entry implements Write {
   expired = false;
   /** That cancel has left a record. */
   cancelled = false;
-  /** A look-up has found a cancel, which may be an earlier opening's. One more copy shows whether the write is invalid. */
+  /** One more copy may tell what a look-up could not: that a cancel was of an invalid write, or the values of its parts. */
   resend = false;
+  /** The look-ups that were passed over for those values. */
+  resends = 0;
   result?: Answer;
 
   constructor(write: Write, readonly stream: Stream) {

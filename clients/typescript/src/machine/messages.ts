@@ -79,6 +79,8 @@ export interface Answer {
   // A search could have found no id below the first, and the stream's claims from before the second may be lost.
   keptFrom?: number;
   claimsLost?: number;
+  /** It is APPLIED and has no results of parts, or blames a part and does not tell what its field held. */
+  withoutParts?: boolean;
   /** The machine passes these on. */
   results?: unknown[];
   with?: unknown[];

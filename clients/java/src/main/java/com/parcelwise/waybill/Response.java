@@ -78,6 +78,7 @@ final class Response {
         answer.stuck = json.optBoolean("stuck");
         answer.outOfScope = json.optBoolean("outOfScope");
         answer.checksum = json.optString("checksum");
+        answer.withoutParts = answer.outcome.equals("APPLIED") ? Json.list(json, "with").length() == 0 : json.has("failedPart") && !json.has("current");
         answer.detail = json;
         return answer;
     }

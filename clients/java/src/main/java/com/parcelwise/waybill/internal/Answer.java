@@ -7,6 +7,8 @@ public final class Answer {
     /** A search could have found no id below the first, and the stream's claims from before the second may be lost. */
     public long keptFrom, claimsLost;
     public boolean stuck, outOfScope;
+    /** It is APPLIED and has no results of parts, or blames a part and does not tell what its field held. */
+    public boolean withoutParts;
     /** The driver's. It comes back in the result. */
     public Object detail;
 

@@ -6,6 +6,8 @@ import com.parcelwise.waybill.internal.Call.Kind;
 final class Answers {
     /** The limit grows while batches are answered within the one time, and halves if they take the other. */
     private static final long QUICK_BATCH = 2 * Machine.SECOND, SLOW_BATCH = 4 * Machine.SECOND;
+    /** This bounds the tries for the values of a write's parts, as a gateway may lose every answer to that write. */
+    private static final int MAX_RESENDS = 3;
     /** The trouble of a lane whose look-ups are answered, and whose write is not. */
     private static final Answer SILENT =
             new Answer("UNKNOWN", "UNREACHABLE", "the cluster is in reach, but this write gets no answer: a gateway may refuse it");
@@ -73,6 +75,9 @@ final class Answers {
             write.cancelled = answer.because("CANCELLED");
         } else if (answer.because("CANCELLED") && flight.call.kind == Kind.LOOK && !write.cancelled && flight.lanes.get(i).silences == 0) {
             write.cancelled = write.resend = true;
+        } else if (answer.withoutParts && flight.call.kind == Kind.LOOK && mayTellParts(write)) {
+            write.resends++;
+            write.resend = true;
         } else if (answer.because("NEVER_ARRIVED") && hasJustExpired(write)) {
             write.expired = true;
             return false;
@@ -83,6 +88,12 @@ final class Answers {
             return false;
         }
         return true;
+    }
+
+    /** Whether another copy may get the values of the write's parts, which a token with prefixes hides from a look-up. */
+    private boolean mayTellParts(Pending write) {
+        return !write.with.isEmpty() && write.resends < MAX_RESENDS && write.invalid == null && !write.expired
+                && write.seq + contact.window >= contact.latest();
     }
 
     /** Whether an id that was given together with this one may still apply. This file may be a copy that lacks it. */

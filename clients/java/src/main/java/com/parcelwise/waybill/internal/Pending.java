@@ -29,6 +29,8 @@ final class Pending extends Queued {
     String absentUnder = "";
     /** A node would not take it in a look-up. */
     boolean undoubted;
+    /** The look-ups that were passed over, as one more copy may tell the values of its parts. */
+    long resends;
     /** These are about its present id. The first is the last word, and the second a refusal of the write, which a cancel must bear out. */
     Answer answer, invalid;
     boolean expired;
