@@ -31,6 +31,7 @@ type put struct {
 	key         string
 	with        []string
 	size, since int64
+	room        int
 	entry       json.RawMessage
 	number      uint64
 	done        chan error
@@ -138,8 +139,8 @@ func (d *driver) step() time.Duration {
 	for _, save := range out.Saves {
 		s := stepOf(save)
 		if s.Number > last {
-			s.Entry = puts[s.Number-last-1].entry
-			s.Size = len(s.Entry)
+			p := puts[s.Number-last-1]
+			s.Entry, s.Size, s.Room = p.entry, len(p.entry), p.room
 		}
 		r.Steps, results = append(r.Steps, s), results || s.Settled
 	}

@@ -114,6 +114,7 @@ func (o *Outbox) Put(write Write) (number uint64, err error) {
 	if p.size, err = write.check(); err != nil {
 		return 0, err
 	}
+	p.room = write.valuesRoom()
 	if p.entry, err = encodeEntry(write); err != nil {
 		return 0, err
 	}

@@ -38,6 +38,8 @@ type step struct {
 	Settled bool            `json:"settled,omitempty"`
 	// Size is what a new write counts for against MaxBytes. Later steps leave it as it is.
 	Size int `json:"size,omitempty"`
+	// Room is what the values in its result may take. It too is left as it is, until the write is settled.
+	Room int `json:"room,omitempty"`
 }
 
 func (s step) forgets() bool { return s.Entry == nil && s.State == nil }
@@ -57,6 +59,8 @@ type queue struct {
 	unsettled, settled []uint64
 	// bytes is the sum of the sizes, and stored about the length of a snapshot.
 	bytes, stored int
+	// valuesRoom is the sum of the rooms.
+	valuesRoom int
 	// largest is the length of the longest entry that it has had.
 	largest int
 }
@@ -71,8 +75,11 @@ func (q *queue) apply(r record) {
 			continue // Only a result can be forgotten.
 		}
 		if known {
-			s.Size = old.Size
-			q.bytes, q.stored = q.bytes-old.Size, q.stored-old.length()
+			s.Size, s.Room = old.Size, old.Room
+			q.bytes, q.stored, q.valuesRoom = q.bytes-old.Size, q.stored-old.length(), q.valuesRoom-old.Room
+		}
+		if s.Settled {
+			s.Room = 0
 		}
 		moves := !known || s.forgets() || s.Settled != old.Settled
 		if list, at := q.placeOf(old); known && moves {
@@ -89,7 +96,7 @@ func (q *queue) apply(r record) {
 		if list, at := q.placeOf(s); moves {
 			*list = slices.Insert(*list, at, s.Number)
 		}
-		q.byNumber[s.Number] = s
+		q.byNumber[s.Number], q.valuesRoom = s, q.valuesRoom+s.Room
 		q.bytes, q.stored, q.largest = q.bytes+s.Size, q.stored+s.length(), max(q.largest, len(s.Entry))
 	}
 }

@@ -1,25 +1,45 @@
 package outbox
 
 import (
+	"encoding/base64"
 	"fmt"
 	"slices"
+
+	"github.com/parcelwise/waybill/api"
 )
 
 // Sending a write makes the log longer, and it gets shorter only by a rewrite. So the outbox takes a new write only if its files are
 // long enough for the queue and some headroom. On a full disk it fills them and rewrites them in place, and frees nothing that another program could take.
 
 const (
-	// resultRoom is for a usual write's id and result. Larger ones use up the headroom, until results are forgotten.
-	resultRoom = 256
+	// resultRoom is for a write's id and its outcome. opRoom is for a part, or for an operation's result apart from a state.
+	resultRoom, opRoom = 256, 16
 	// All other records leave room for one that forgets the results, up to forgetsAtOnce of them. It takes forgetRoom for each.
 	forgetRoom, forgetsAtOnce = 32, 1000
 )
 
+// valuesRoom returns what the values in w's result may take in the file: those of all operations, or those of one that fails.
+func (w Write) valuesRoom() int {
+	ops := slices.Clone(w.Ops)
+	for _, part := range w.With {
+		ops = append(ops, part.GetOps()...)
+	}
+	applied, failed := opRoom*(len(ops)+len(w.With)), 0
+	for _, op := range ops {
+		applied += len(op.GetMove().GetTo()) + len(op.GetSet().GetTo())
+		if move := op.GetMove(); move != nil {
+			// The state that it found is in the reason too.
+			failed = max(failed, len(move.Field)+len(move.From)+2*api.MaxStateSize)
+		}
+	}
+	return base64.StdEncoding.EncodedLen(max(applied, failed))
+}
+
 // roomFor returns how long the files must be for the queue to empty, with these new steps.
 func (q *queue) roomFor(steps []step) int {
-	room, largest := q.stored+resultRoom*len(q.unsettled), q.largest
+	room, largest := q.stored+resultRoom*len(q.unsettled)+q.valuesRoom, q.largest
 	for _, s := range steps {
-		room += s.length() + resultRoom
+		room += s.length() + resultRoom + s.Room
 		largest = max(largest, len(s.Entry))
 	}
 	return room + largest + spareBytes

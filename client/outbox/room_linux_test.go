@@ -100,6 +100,29 @@ func TestAnOutboxWithLittleRoomSendsWhatFits(t *testing.T) {
 	}
 }
 
+// The results are kept until the last has come, and each is several times as long as a usual one.
+func TestAFullDiskHasRoomForLongResults(t *testing.T) {
+	t.Parallel()
+	dir := smallDisk(t)
+	config := configFor(t, startCluster(t, devcluster.Config{Nodes: 1}).Addresses()...)
+	config.Path = filepath.Join(dir, "outbox.db")
+	offline := config
+	offline.Client.Dialer = noNetwork
+	box, write := open(t, offline), outbox.Write{Key: "parcel"}
+	for i := range 30 {
+		write.Ops = append(write.Ops, client.Set(fmt.Sprint(i), strings.Repeat("x", api.MaxStateSize)))
+	}
+	const queued = 90
+	for range queued {
+		_, err := box.Put(write)
+		require.NoError(t, err)
+	}
+	require.NoError(t, box.Close())
+	require.ErrorIs(t, os.WriteFile(filepath.Join(dir, "photos"), make([]byte, 3<<20), 0o600), syscall.ENOSPC)
+
+	require.NoError(t, await(t, open(t, config), queued).Err)
+}
+
 func TestAnOutboxThatHasFilledItsDiskCanEmpty(t *testing.T) {
 	effort.SkipUnlessThorough(t)
 	t.Parallel()

@@ -94,6 +94,7 @@ var ruleCases = []testCase{
 	{"outbox-beside-a-log", time.Hour, outboxBesideALog},
 	{"outbox-large-beside-a-log", time.Hour, outboxLargeBesideALog},
 	{"outbox-keeps-its-journal", time.Hour, outboxKeepsItsJournal},
+	{"outbox-needs-no-more-disk", time.Hour, outboxNeedsNoMoreDisk},
 	{"slow-link", time.Hour, slowLink},
 	{"silent-node", time.Hour, silentNode},
 	{"leaves-its-connections", time.Hour, leavesItsConnections},

@@ -405,3 +405,34 @@ func TestPythonPutIsInterrupted(t *testing.T) {
 	shell(t, dir, "/usr/bin/python3 $CLIENTS/conformance/testdata/interrupt.py", "PYTHONPATH=site")
 	shell(t, dir, "mkdir again && cd again && /usr/bin/python3 $CLIENTS/conformance/testdata/reenter.py", "PYTHONPATH=../site")
 }
+
+// outboxNeedsNoMoreDisk has a backlog with long results. Its puts must have made the journal and the rows as long as its sending needs them.
+func outboxNeedsNoMoreDisk(t *testing.T, r *rig) {
+	settings, path := withOutbox(t)
+	r.network.setOnline(false)
+	d, long := r.start(settings), strings.Repeat("x", api.MaxStateSize)
+	var ops []object
+	for i := range 6 {
+		ops = append(ops, move(fmt.Sprint(i), "", long))
+	}
+	const count = 400
+	for n := range count {
+		d.do("put", object{"key": fmt.Sprint("parcel/", n), "ops": ops, "note": ""})
+	}
+	sizeOf := func(name string) int64 {
+		info, err := os.Stat(name)
+		if err != nil {
+			return 0
+		}
+		return info.Size()
+	}
+	journal, database := sizeOf(path+"-journal"), sizeOf(path)
+	r.network.setOnline(true)
+	for number := 1; number <= count; number++ {
+		require.Equal(t, "APPLIED", d.wait(number).Outcome)
+	}
+	if journal > 0 { // Else this library keeps the room in another way.
+		require.Equal(t, journal, sizeOf(path+"-journal"))
+		require.LessOrEqual(t, sizeOf(path), database+4*4096, "only the index may take more pages")
+	}
+}

@@ -1,6 +1,7 @@
 """A queued write, as its row in the outbox's file has it."""
 
 import json
+import re
 
 from . import outcomes
 from .dispatcher import result_of
@@ -18,11 +19,14 @@ _OF_PARTS = ("parts", "failed_key")
 _OF_FAILURE = ("failed_op", "current")
 # The room that a row keeps for its id and result, and for each operation's part of that.
 _STATE_ROOM, _OP_ROOM = 512, 32
+# A state that an operation sets, which its result repeats. Any quote inside a text is escaped, so no text can pass for one.
+_TARGET = re.compile(r'"to":("(?:[^"\\]|\\.)*")')
 
 
 def new_text(write: Content, note: str, save: Save) -> str:
     """Blanks keep the room for its id and result inside the file, where no other program can take it."""
-    return text_of(write, note, save) + " " * (_STATE_ROOM + len(json.dumps([save.key, *write.part_keys])) + _OP_ROOM * write.op_count)
+    texts = [save.key, *write.part_keys, *map(json.loads, _TARGET.findall(write.json))]
+    return text_of(write, note, save) + " " * (_STATE_ROOM + len(json.dumps(texts)) + _OP_ROOM * write.op_count)
 
 
 def text_of(write: Content, note: str, save: Save) -> str:

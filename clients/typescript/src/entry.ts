@@ -42,8 +42,10 @@ export const nameIn = (identity: string): string => identity.replace(/\/[^/]*$/,
 
 /** The bytes of a new row. Blanks keep the room for its id and result inside the file, where no other program can take it. */
 export function rowSize(write: Content, note: string): number {
-  const ops = (write.with ?? []).reduce((count, part) => count + 1 + part.ops.length, write.ops.length);
-  return Buffer.byteLength(JSON.stringify([write, note])) + stateRoom + opRoom * ops;
+  const parts = write.with ?? [];
+  const ops = [write, ...parts].flatMap((record) => record.ops);
+  const states = ops.flatMap((op) => (op.move ?? op.set)?.to ?? []); // The result repeats them.
+  return Buffer.byteLength(JSON.stringify([write, note, ...states])) + stateRoom + opRoom * (ops.length + parts.length);
 }
 
 export function rowOf({ number, write, note, state }: Entry, answer: Answer | undefined, size: number): Row {

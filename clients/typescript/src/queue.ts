@@ -31,8 +31,8 @@ const ownRow = `SELECT EXISTS (SELECT 1 FROM writes WHERE entry GLOB '{"number":
 // The room that is kept for a commit's journal, and for each write's growth.
 const commitRoom = 32 << 10;
 const writeRoom = 512;
-/** The journal is kept long enough for so many bytes of rows, which is two batches. */
-const batchRoom = 256 << 10;
+/** The journal is kept long enough for the pages that one commit changes: those of 1,000 rows that lie apart, and of the largest row. */
+const batchRoom = 4 << 20;
 const rowsAtOnce = 100;
 const update = "UPDATE writes SET settled = ?, entry = ?, checksum = ? WHERE number = ?";
 const columns = "SELECT number, settled, entry, checksum FROM writes";
@@ -139,7 +139,7 @@ export class Queue {
       }
       try {
         const entries = this.#using(() => this.#save(saves, admitted));
-        this.#lengthenJournal([...admitted.values()].reduce((most, { size }) => Math.max(most, size), Math.min(used, batchRoom)));
+        this.#lengthenJournal(Math.min(used, batchRoom + [...admitted.values()].reduce((most, { size }) => Math.max(most, size), 0)));
         return entries;
       } catch (error) {
         if (!(error instanceof InDoubt)) {
@@ -247,9 +247,9 @@ export class Queue {
   /** Only the holder of SQLite's write lock may touch its journal. */
   #lengthenJournal(rowBytes: number): void {
     try {
-      const lacking = this.#room.journalLacks(2 * commitRoom + rowBytes);
+      const lacking = this.#room.journalLacks(commitRoom + rowBytes);
       if (lacking > 0) {
-        this.#transact(() => this.#room.lengthenJournal(lacking));
+        this.#transact(() => this.#room.lengthenJournal(lacking + commitRoom));
       }
     } catch {
       // Then the room must do.

@@ -21,7 +21,7 @@ final class Entry {
 
     /** A new one, which has no state yet. */
     Entry(Write write, String note) {
-        this(write, note, new Queued(), write.size() + JSONObject.quote(note).getBytes(UTF_8).length + STATE_ROOM + OP_ROOM * write.opCount());
+        this(write, note, new Queued(), write.size() + JSONObject.quote(note).getBytes(UTF_8).length + STATE_ROOM + write.resultsSize(OP_ROOM));
     }
 
     private Entry(Write write, String note, Queued state, int rowSize) {

@@ -60,21 +60,33 @@ public final class Write {
         return json.getBytes(UTF_8).length;
     }
 
-    /** Each part counts as one more than its operations. */
-    int opCount() {
+    /** About the bytes of its results: so many for each part and each operation, and the states that it sets. */
+    int resultsSize(int opSize) {
         JSONObject write = parsed(json);
-        int count = Json.list(write, "ops").length();
+        int size = resultsSize(write, opSize);
         for (JSONObject part : Json.objects(write, "with")) {
-            count += 1 + Json.list(part, "ops").length();
+            size += opSize + resultsSize(part, opSize);
         }
-        return count;
+        return size;
+    }
+
+    private static int resultsSize(JSONObject record, int opSize) {
+        int size = 0;
+        for (JSONObject op : Json.objects(record, "ops")) {
+            String state = stateSetBy(op);
+            size += opSize + (state == null ? 0 : JSONObject.quote(state).getBytes(UTF_8).length);
+        }
+        return size;
     }
 
     /** Returns the state that an operation of a part sets, or null if it sets none. */
     String stateSetBy(int part, int op) {
         List<JSONObject> parts = Json.objects(parsed(json), "with");
-        JSONObject found = part < parts.size() ? Json.list(parts.get(part), "ops").optJSONObject(op) : null;
-        JSONObject arguments = found == null ? null : found.optJSONObject(found.has("move") ? "move" : "set");
+        return stateSetBy(part < parts.size() ? Json.list(parts.get(part), "ops").optJSONObject(op) : null);
+    }
+
+    private static String stateSetBy(JSONObject op) {
+        JSONObject arguments = op == null ? null : op.optJSONObject(op.has("move") ? "move" : "set");
         return arguments == null ? null : arguments.optString("to");
     }
 
