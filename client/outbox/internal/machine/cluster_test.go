@@ -22,6 +22,8 @@ type scan struct {
 	earlier []*scan
 	// behind has those too that had ended by then.
 	behind []*scan
+	// sent says that a copy of it has left some device.
+	sent bool
 	// everApplied counts also what a recovery or a restore has dropped. mayDouble is the design's price.
 	everApplied, mayDouble, cancelled, old bool
 	results                                []*Answer

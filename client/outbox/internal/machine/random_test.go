@@ -11,7 +11,7 @@ import (
 	"github.com/parcelwise/waybill/api"
 )
 
-var seeds = flag.Uint64("seeds", 300, "how many seeds to play for each mix of faults")
+var seeds = flag.Uint64("seeds", boundSeeds, "how many seeds to play for each mix of faults")
 
 // Each mix also has crashes, lost messages, garbling, failing disks, refused tokens, and shards that are down or full.
 var mixes = []string{
@@ -42,15 +42,22 @@ var mixes = []string{
 	"late sleep restore tables putback",
 	"late sleep restore undo tables parts putback",
 	"late sleep forget recover restore tables parts putback",
+	"sleep recover restore tables",
 }
 
 func TestRandomFaultsNeverDoubleLoseOrReorder(t *testing.T) {
 	for _, mix := range mixes {
 		t.Run(mix, func(t *testing.T) {
 			t.Parallel()
+			var writes, expired int
 			for seed := range *seeds {
-				play(seeded{t, seed}, seed, mix)
+				w := play(seeded{t, seed}, seed, mix)
+				writes, expired = writes+len(w.scans), expired+w.expiredUnsent()
+				if seed+1 == boundSeeds && expired > mostExpiredUnsent[mix] {
+					t.Errorf("%d writes ended as expired although they were never sent, and the bound is %d", expired, mostExpiredUnsent[mix])
+				}
 			}
+			t.Logf("%d of %d writes ended as expired although they were never sent", expired, writes)
 		})
 	}
 }

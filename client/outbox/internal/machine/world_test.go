@@ -262,7 +262,7 @@ func (d *device) call(call Call) {
 		r := d.rows[item.Number]
 		scans, bytes = append(scans, r.scan), bytes+100
 		if call.Kind == Send {
-			bytes, poison = bytes+r.Size, poison || r.scan.poison
+			bytes, poison, r.scan.sent = bytes+r.Size, poison || r.scan.poison, true
 		}
 		if call.Kind != Look && (r.Seq != item.Seq || r.Void || r.Lineage != item.Lineage || cmp.Or(r.Client, r.Stream) != item.Client) {
 			d.t.Fatalf("%s left as %+v, and the file has %+v", r.scan.name, item, r.Write)
