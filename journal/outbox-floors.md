@@ -117,3 +117,25 @@ If the floor was dropped by a recovery, a node of 1.3.0 answers that look-up onl
 | Use the write's own lineage, which the file has already. | A write that was queued offline has none, and its floor may be of a later one. |
 | Take a fold for a sign when there is no date. | After some months most names have folded streams, so a restore of a cluster that was ever recovered would expire most backlogs. The device's clock decides there. |
 | Record each backup's lineage, and each recovery's time, in the map. | It would give exact dates and need no exception. It changes the frozen format, so it is left for the next one. |
+
+## Exact dates, tried in the model
+
+We tried the last row of that table in the model, and have not built it. [The patch](runs/dated-disasters-in-the-model.patch) gives the model's map a list of all disasters, each with its time and the shard that it recovered. A backup carries the list, and a restore continues it.
+The owner then needs one rule and no exception. A floor that its shard lacks falls only if the claims' shard was recovered *after* the disaster that ended the floor's lineage. It falls to the earliest time of any disaster since.
+
+Each mix had 300 seeds. All stories and all seeds pass with and without the patch, so neither gave a wrong answer.
+
+| Mixes with recoveries | Writes | Unsent writes that ended as `EXPIRED`, today | With exact dates |
+|---|--:|--:|--:|
+| Nine with right clocks | 80,000 | 261 | 121 |
+| Seven with fast times | 61,000 | 606 | 335 |
+| Two that forget outcomes and have no stream table | 18,000 | 1,593 | 1,554 |
+
+- **It ends both forms of [lowered-floor-expires-a-backlog](bugs/lowered-floor-expires-a-backlog.md) in the model.** The patch has a test of each, which fails without it.
+- **It does not end all expiry of unsent writes.** With one device, right clocks and no late message, 6 of 10,370 writes still expire, where 12 did. We have not looked into those six.
+- **It drops both exceptions** that the last two items of [fast-time-hides-a-sent-write](bugs/fast-time-hides-a-sent-write.md#what-is-left) rest on. But the model has no story of those cases, and makes no recovery while its time is fast. So that it mends them is still only reasoning.
+- **A wrong guess.** We first began every search 0.1 s before its disaster. Below a restore's fence an id counts as foreign, so the search saw no follow-up, and the story `floor-above-a-follow-up` sent its write again. Only a recovery's time may have such a margin.
+
+To build it, `cluster.Recovery` needs its time and its shards, a backup must store the map's list, and `cluster.Restore` must keep that. `Map.Left` and `Origins.Unclaimed` would use them from format 10 on. The libraries need no change.
+
+The random test now bounds these expired writes for each mix (`expired_test.go`), so a fix that gives up more of them fails it.

@@ -24,6 +24,8 @@ We first also demanded that the floor be later than the recovery. But the map kn
 **What is left** takes two disasters before the outbox next writes to the shard. The writes then end as `EXPIRED`, and are not sent.
 
 - A floor falls to the start of a recovery's minute. If a recovery comes seconds after the floor and a second one follows, the writes of that minute pass for signs. That showed on real nodes.
-- A floor that a cluster's first recovery has dropped falls to nothing at a later restore. That is from reading the code.
+- A floor that a cluster's first recovery has dropped falls to nothing at a later restore. That showed in the model.
+
+[Exact dates in the map](../outbox-floors.md#exact-dates-tried-in-the-model) end both in the model, and are not yet built.
 
 **Test.** `TestAStreamThatRanThroughARecoveryKeepsItsFloorInARestore` and `TestTheRoundsOfOneRecoveryShareItsDate` in `engine/owner` fail without the fix. On real nodes, both of the finder's stories now apply all 20 writes.
