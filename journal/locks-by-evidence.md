@@ -65,3 +65,26 @@ The trails in a shard are bounded only by what their homes can queue.
 ## Figures
 
 All of these are from a machine that other work kept busy, so they are rough.
+
+| Script | 1.4.0 | Now |
+|---|---|---|
+| `slow-followers-starve-parts` | No end in 90 s | 7 s |
+| `far-parts-give-up-too-soon`, longest wait | 13 to 33 s | 4.9 and 4.2 s |
+| `dead-part-locks-a-sound-record`, longest wait | 48 to 62 s | 0.25 and 0.22 s |
+| `orphan-lock-outlasts-failover`, after a crash and after a pause | 1.1 to 1.6 s, and 2.2 to 2.7 s | At most 0.08 s, and 1.04 s |
+| `parts-on-slow-disks`, with the pause | 13.4 s | 7.9, 8.4 and 8.8 s |
+| `burst-livelocks-a-hot-part`, writes a second before and 40 s after | 43, and 4 or 5 | 41, and 35 |
+
+**With default settings we have not shown that a hot part gets back four fifths of its rate.** The nodes then pace their rounds by how busy their processors are, and other work had those.
+Two runs took 75 and 86 writes a second before the burst. The four spans of 10 s after it had 63, 38, 145 and 50, and 174, 149, 92 and 45. Both backlogs shrank.
+Two earlier runs, in which writes were not yet told when to come back, fell from 192 to 61 and from 349 to 43, and had begun to fall before the burst. A quiet machine takes about 2,000 a second, and must settle this.
+
+**What it costs.** These are three alternating runs of `bench/parts` for 4 s, with 1,000 clients, three nodes on three shared cores, and data in memory.
+
+| Writes a second | 1.4.0 | Now |
+|---|---|---|
+| Plain | 13,200; 27,800; 23,500 | 23,000; 25,800; 26,600 |
+| With a part | 13,200; 16,200; 15,400 | 15,100; 12,800; 11,600 |
+
+Plain writes can't be told apart. Writes with a part may have lost up to a quarter, though the spread is as large. Each now logs [a note of its id](bugs/part-id-looks-unapplied.md), and its home encodes the request once.
+The 50,000 a second on 12 cores were not measured again.

@@ -1,6 +1,6 @@
 # burst-livelocks-a-hot-part
 
-**State.** Fixed, but see the cost.
+**State.** Fixed at a fixed delay. With default settings the script passes too, but the rate after a burst has not been measured on a quiet machine.
 
 **Found by** an independent test of the store, after 1.4.0.
 
