@@ -19,3 +19,5 @@ A refusal asks for no longer a pause than calls have been queueing, or 100 ms if
 **Cost.** A refusal that waits takes about 150 bytes, for 4 s at most. At the start of an overload, a refused call comes back a few times more.
 
 **Tests.** `TestEachRefusalOfABurstComesInALaterPacket` in `route`, and `TestARefusalAsksForNoLongerAPauseThanCallsHaveBeenQueueing` in `admission`.
+
+**Results.** The longest waits of three runs on a crowded machine were 2.4, 1.5 and 2.3 s, where 2 s are promised. A quiet machine has yet to show whether that promise holds at this rate.
