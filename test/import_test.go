@@ -135,7 +135,7 @@ func TestAnImportFinishesAHistoryThatItHadBegun(t *testing.T) {
 	require.GreaterOrEqual(t, deadline, begun.ExpiresAt)
 	require.LessOrEqual(t, deadline, begun.ExpiresAt+uint64(time.Since(began).Microseconds()))
 	long := strings.Replace(lines[2], fmt.Sprint(parcelDeadline), fmt.Sprint(deadline), 1)
-	want := []string{strings.Replace(long, "4000", "4001", 1), `{"key":"held","counters":{"cents":"1"}}` + "\n"}
+	want := []string{`{"key":"held","counters":{"cents":"1"}}` + "\n", strings.Replace(long, "4000", "4001", 1)}
 	// With each event on a line of its own, a failure shows which one differs.
 	spread := func(lines []string) string { return strings.ReplaceAll(strings.Join(lines, ""), "},{", "},\n{") }
 	require.Equal(t, spread(want), spread(exportedLines(t, c.addr())))
@@ -175,7 +175,7 @@ func TestAnImportOutlastsKillsUnderLoad(t *testing.T) {
 	})
 	defer stopLoad()
 	began := time.Now()
-	c.importPartly(lines, 80)
+	c.importPartly(lines, 30)
 	require.NotEmpty(t, exportedLines(t, c.addr(), "--prefix=imported/"))
 	killed := begin(t, nil, "import", file, c.addr())
 	killed.says("not of one moment") // It has read the file, and now sends.
