@@ -106,6 +106,14 @@ It tells how things stood when it was written. The [docs](../docs) say what is t
 | [Follow-ups](follow-ups.md) | Exactly once across shards, in records that were there already |
 | [One write that changes several records](atomic-writes.md) | Locks, and a two-phase commit whose decision is the completion record |
 | [Upgrades](upgrades.md) | Why finalizing takes two steps, and why one upgrade stops all nodes |
+| [Locks that end by evidence](locks-by-evidence.md) | The rules that replaced one timer, and a check that writes with parts make progress |
+| [The order of calls](order-of-calls.md) | One place in the order for each write, and the random test of that |
+| [A slow shard](slow-shard.md) | How a library keeps one slow shard from holding up the others |
+| [A round's overhead](round-overhead.md) | How admission tells a round's fixed cost from dear calls |
+| [Holes](holes.md) | Finding and mending events that a pointer does not find |
+| [The keepers during a repair](keepers-during-a-repair.md) | When the keepers may change, and statements about replaced disks |
+| [Time that counts](time-that-counts.md) | When a shard's odometer stands still |
+| [Format 10](format-10.md) | The draft that the fixes after 1.4.0 share |
 | [Format 9](format-9.md) | One gate for all that 1.3.0 would not understand, and a switch while it is a draft |
 | [Placement](placement.md) | Where replicas go |
 | [Backups](backup.md) | Cuts, generations, and the fence on ids |

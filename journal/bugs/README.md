@@ -9,8 +9,6 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [cold-page-reads-every-table](cold-page-reads-every-table.md)
 - [dead-joiners-and-one-death](dead-joiners-and-one-death.md)
 - [early-removal-spoils-the-old-disk](early-removal-spoils-the-old-disk.md)
-- [go-cannot-cancel-out-of-scope](go-cannot-cancel-out-of-scope.md)
-- [hot-owner-admits-too-little](hot-owner-admits-too-little.md)
 - [id-reused-on-another-shard](id-reused-on-another-shard.md)
 - [idle-node-feeds-its-ballast-to-a-writer](idle-node-feeds-its-ballast-to-a-writer.md)
 - [late-owner-still-tells-its-time](late-owner-still-tells-its-time.md)
@@ -21,18 +19,16 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [paced-median-is-late](paced-median-is-late.md)
 - [reboot-during-rebuild-stops-shards](reboot-during-rebuild-stops-shards.md)
 - [reboot-without-a-region-sinks-the-rate](reboot-without-a-region-sinks-the-rate.md)
+- [recovered-gap-stops-an-import](recovered-gap-stops-an-import.md)
 - [recovery-on-mended-clocks](recovery-on-mended-clocks.md)
 - [restart-on-tmpfs-takes-the-reserve](restart-on-tmpfs-takes-the-reserve.md)
 - [restore-of-mended-clocks](restore-of-mended-clocks.md)
 - [restore-on-slow-clocks](restore-on-slow-clocks.md)
-- [restore-takes-a-rehearsals-revocations](restore-takes-a-rehearsals-revocations.md)
 - [restored-old-outbox-misses-a-second-id](restored-old-outbox-misses-a-second-id.md)
 - [root-takes-the-ballast](root-takes-the-ballast.md)
 - [running-copy-stops-real-nodes](running-copy-stops-real-nodes.md)
-- [second-rehearsal-passes-revocations-on](second-rehearsal-passes-revocations-on.md)
 - [slow-heir-puts-off-deadlines](slow-heir-puts-off-deadlines.md)
 - [slow-link-puts-off-deadlines](slow-link-puts-off-deadlines.md)
-- [slow-list-omits-a-gone-shard](slow-list-omits-a-gone-shard.md)
 - [small-log-overtakes-a-quick-consumer](small-log-overtakes-a-quick-consumer.md)
 - [starved-node-holds-writes](starved-node-holds-writes.md)
 - [starved-nodes-start-slowly](starved-nodes-start-slowly.md)
@@ -47,6 +43,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 
 - [accepted-loss-cuts-off-nodes](accepted-loss-cuts-off-nodes.md)
 - [answer-shows-under-another-key](answer-shows-under-another-key.md)
+- [burst-livelocks-a-hot-part](burst-livelocks-a-hot-part.md)
 - [burst-passes-the-reserve](burst-passes-the-reserve.md)
 - [catalog-forgets-an-edit](catalog-forgets-an-edit.md)
 - [clients-leave-a-cluster-that-answers](clients-leave-a-cluster-that-answers.md)
@@ -55,18 +52,22 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [copy-meets-only-new-disks](copy-meets-only-new-disks.md)
 - [cut-after-a-leap-without-a-lineage](cut-after-a-leap-without-a-lineage.md)
 - [cut-after-a-small-leap](cut-after-a-small-leap.md)
+- [dead-home-stops-healthy-shards](dead-home-stops-healthy-shards.md)
+- [deadline-counts-from-the-decision](deadline-counts-from-the-decision.md)
 - [do-without-gives-up-a-paused-witness](do-without-gives-up-a-paused-witness.md)
+- [drill-loses-its-room](drill-loses-its-room.md)
 - [early-clock-expires-young-write](early-clock-expires-young-write.md)
 - [erased-text-stays-in-new-images](erased-text-stays-in-new-images.md)
 - [fast-time-hides-a-sent-write](fast-time-hides-a-sent-write.md)
+- [follow-ups-of-a-part-cross](follow-ups-of-a-part-cross.md)
 - [full-links-cost-leases](full-links-cost-leases.md)
-- [guard-forgets-a-moved-disk](guard-forgets-a-moved-disk.md)
+- [hot-owner-admits-too-little](hot-owner-admits-too-little.md)
 - [hot-shard-passes-round-its-replicas](hot-shard-passes-round-its-replicas.md)
 - [image-of-many-erasures-passes-the-budget](image-of-many-erasures-passes-the-budget.md)
 - [init-returns-before-health](init-returns-before-health.md)
 - [long-dead-node-stops-a-refill](long-dead-node-stops-a-refill.md)
 - [long-history-keeps-its-room](long-history-keeps-its-room.md)
-- [long-paused-node-passes-for-dead](long-paused-node-passes-for-dead.md)
+- [look-up-drops-the-parts-results](look-up-drops-the-parts-results.md)
 - [lost-claim-doubles-a-follow-up](lost-claim-doubles-a-follow-up.md)
 - [lowered-floor-expires-a-backlog](lowered-floor-expires-a-backlog.md)
 - [many-dead-shards-stop-sqlite-outbox](many-dead-shards-stop-sqlite-outbox.md)
@@ -80,24 +81,30 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [old-outbox-backup](old-outbox-backup.md)
 - [one-token-stops-follow-ups](one-token-stops-follow-ups.md)
 - [outbox-goes-back-in-time](outbox-goes-back-in-time.md)
+- [outbox-stops-on-long-results](outbox-stops-on-long-results.md)
 - [overload-leaves-requests-unanswered](overload-leaves-requests-unanswered.md)
 - [recovery-applies-a-refused-write](recovery-applies-a-refused-write.md)
 - [rehearsed-disk-overrules-sound-nodes](rehearsed-disk-overrules-sound-nodes.md)
+- [restore-takes-a-rehearsals-revocations](restore-takes-a-rehearsals-revocations.md)
 - [retired-key-expires-an-absent-write](retired-key-expires-an-absent-write.md)
 - [revoked-token-expires-queued-write](revoked-token-expires-queued-write.md)
 - [rolling-upgrade-loses-writes](rolling-upgrade-loses-writes.md)
-- [s3-settings-are-ignored](s3-settings-are-ignored.md)
 - [saved-onto-what-is-cut-short](saved-onto-what-is-cut-short.md)
 - [second-node-undoes-a-retired-keys-roll](second-node-undoes-a-retired-keys-roll.md)
+- [second-rehearsal-passes-revocations-on](second-rehearsal-passes-revocations-on.md)
 - [second-revocation-undoes-a-roll](second-revocation-undoes-a-roll.md)
+- [shard-goes-back-in-silence](shard-goes-back-in-silence.md)
 - [slow-region-keeps-its-shards](slow-region-keeps-its-shards.md)
+- [slow-shard-fills-the-window](slow-shard-fills-the-window.md)
 - [slow-syncs-pass-ten-seconds](slow-syncs-pass-ten-seconds.md)
 - [snapshots-depose-their-sender](snapshots-depose-their-sender.md)
 - [starting-node-trusts-own-clock](starting-node-trusts-own-clock.md)
 - [stranger-refuses-for-good](stranger-refuses-for-good.md)
 - [token-ends-mid-queue-loses-write](token-ends-mid-queue-loses-write.md)
 - [token-returns-after-a-long-outage](token-returns-after-a-long-outage.md)
+- [undone-write-passes-a-later-one](undone-write-passes-a-later-one.md)
 - [unreadable-data-folder](unreadable-data-folder.md)
+- [woken-owner-floods-its-heir](woken-owner-floods-its-heir.md)
 
 ## Fixed
 
@@ -116,9 +123,12 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [applied-write-reported-invalid](applied-write-reported-invalid.md)
 - [archived-backup-bars-new-ones](archived-backup-bars-new-ones.md)
 - [backdated-ids-starve](backdated-ids-starve.md)
+- [backup-after-erasure-has-the-events](backup-after-erasure-has-the-events.md)
 - [backup-stops-behind-a-cut-off-node](backup-stops-behind-a-cut-off-node.md)
 - [bad-inode-stops-a-backups-pruning](bad-inode-stops-a-backups-pruning.md)
+- [bad-lineage-shuts-a-shard](bad-lineage-shuts-a-shard.md)
 - [bad-sector-in-a-folder](bad-sector-in-a-folder.md)
+- [balancer-gives-up-a-whole-zone](balancer-gives-up-a-whole-zone.md)
 - [bare-majority-never-ends-a-tie](bare-majority-never-ends-a-tie.md)
 - [batch-reads-stop-writes](batch-reads-stop-writes.md)
 - [bench-reports-a-false-breach](bench-reports-a-false-breach.md)
@@ -128,15 +138,19 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [bookmark-keeps-the-old-key](bookmark-keeps-the-old-key.md)
 - [braided-link-test-sends-once](braided-link-test-sends-once.md)
 - [brief-fast-clocks-end-all-tokens](brief-fast-clocks-end-all-tokens.md)
+- [busy-locks-hold-a-hub-back](busy-locks-hold-a-hub-back.md)
+- [busy-locks-starve-follow-ups](busy-locks-starve-follow-ups.md)
 - [busy-shard-never-refills](busy-shard-never-refills.md)
 - [cancelled-write-ends-as-invalid](cancelled-write-ends-as-invalid.md)
 - [capped-feed-stalls-nodes](capped-feed-stalls-nodes.md)
 - [carried-time-swaps-a-cut](carried-time-swaps-a-cut.md)
 - [catching-up-node-is-replaced](catching-up-node-is-replaced.md)
 - [catching-up-passes-a-small-budget](catching-up-passes-a-small-budget.md)
+- [changes-ignore-the-time-after-a-loss](changes-ignore-the-time-after-a-loss.md)
 - [changes-print-terminal-controls](changes-print-terminal-controls.md)
 - [chart-refuses-its-services-name](chart-refuses-its-services-name.md)
 - [chart-takes-what-cannot-work](chart-takes-what-cannot-work.md)
+- [check-creates-a-record](check-creates-a-record.md)
 - [client-stays-on-cut-off-node](client-stays-on-cut-off-node.md)
 - [client-stays-on-refusing-node](client-stays-on-refusing-node.md)
 - [client-stays-on-stuck-node](client-stays-on-stuck-node.md)
@@ -147,6 +161,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [cold-copies-crawl](cold-copies-crawl.md)
 - [cold-start-on-fast-clocks](cold-start-on-fast-clocks.md)
 - [cold-start-on-slow-clocks](cold-start-on-slow-clocks.md)
+- [commands-hide-silent-nodes](commands-hide-silent-nodes.md)
 - [compacted-topic-drops-changes](compacted-topic-drops-changes.md)
 - [console-misreports-disputes](console-misreports-disputes.md)
 - [consume-from-skips](consume-from-skips.md)
@@ -171,6 +186,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [copys-edits-pass-for-forgotten](copys-edits-pass-for-forgotten.md)
 - [crash-brings-back-old-volumes](crash-brings-back-old-volumes.md)
 - [csv-imports-wrong-rows](csv-imports-wrong-rows.md)
+- [csv-still-imports-wrong-rows](csv-still-imports-wrong-rows.md)
 - [cut-greeting-ends-kafka-consumer](cut-greeting-ends-kafka-consumer.md)
 - [cut-is-of-no-moment](cut-is-of-no-moment.md)
 - [cut-line-swallows-a-change](cut-line-swallows-a-change.md)
@@ -186,6 +202,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [dead-feeds-starve-writes](dead-feeds-starve-writes.md)
 - [dead-feeds-stop-live-reads](dead-feeds-stop-live-reads.md)
 - [dead-joiner-stops-a-lone-node](dead-joiner-stops-a-lone-node.md)
+- [dead-part-locks-a-sound-record](dead-part-locks-a-sound-record.md)
 - [dead-photos-keep-their-room](dead-photos-keep-their-room.md)
 - [dead-reads-starve-go-writes](dead-reads-starve-go-writes.md)
 - [dead-shard-fills-go-client](dead-shard-fills-go-client.md)
@@ -199,6 +216,8 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [dead-successor-keeps-a-drained-node-unseated](dead-successor-keeps-a-drained-node-unseated.md)
 - [default-memory-passes-the-container](default-memory-passes-the-container.md)
 - [delete-removes-a-folder-under-a-put](delete-removes-a-folder-under-a-put.md)
+- [detach-takes-a-real-directory](detach-takes-a-real-directory.md)
+- [detached-copy-revokes-real-tokens](detached-copy-revokes-real-tokens.md)
 - [dev-raises-erase-within](dev-raises-erase-within.md)
 - [dns-outage-and-a-blip](dns-outage-and-a-blip.md)
 - [do-without-always-needs-anyway](do-without-always-needs-anyway.md)
@@ -210,10 +229,10 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [drain-counts-dead-nodes](drain-counts-dead-nodes.md)
 - [drained-node-loses-a-needed-seat](drained-node-loses-a-needed-seat.md)
 - [drill-joins-with-the-old-program](drill-joins-with-the-old-program.md)
-- [drill-loses-its-room](drill-loses-its-room.md)
 - [drill-misses-a-leap-of-the-clock](drill-misses-a-leap-of-the-clock.md)
 - [drill-passes-without-its-fault](drill-passes-without-its-fault.md)
 - [drop-in-doubt-loses-known-write](drop-in-doubt-loses-known-write.md)
+- [dropped-refusals-stall-a-failover](dropped-refusals-stall-a-failover.md)
 - [each-step-waits-for-a-dark-address](each-step-waits-for-a-dark-address.md)
 - [echo-proves-a-minoritys-gain](echo-proves-a-minoritys-gain.md)
 - [election-says-trimmed](election-says-trimmed.md)
@@ -221,10 +240,12 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [emptied-sqlite-outbox-opens](emptied-sqlite-outbox-opens.md)
 - [empty-disk-joins-running-copy](empty-disk-joins-running-copy.md)
 - [empty-disk-vouches](empty-disk-vouches.md)
+- [empty-nodes-of-two-versions-clash](empty-nodes-of-two-versions-clash.md)
 - [empty-start-erases-witness](empty-start-erases-witness.md)
 - [end-of-a-tie-drops-outcomes-early](end-of-a-tie-drops-outcomes-early.md)
 - [end-of-a-tie-erases-records-early](end-of-a-tie-erases-records-early.md)
 - [escaped-page-stops-libraries](escaped-page-stops-libraries.md)
+- [expired-attempt-keeps-its-locks](expired-attempt-keeps-its-locks.md)
 - [expired-hides-its-original](expired-hides-its-original.md)
 - [expired-node-passes-for-dead](expired-node-passes-for-dead.md)
 - [expired-record-holds-follow-ups](expired-record-holds-follow-ups.md)
@@ -232,15 +253,19 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [expiry-of-long-histories](expiry-of-long-histories.md)
 - [expiry-of-many-histories](expiry-of-many-histories.md)
 - [export-gives-up-at-second-failover](export-gives-up-at-second-failover.md)
+- [export-hides-an-unfinished-import](export-hides-an-unfinished-import.md)
 - [export-misnames-the-deadline](export-misnames-the-deadline.md)
 - [export-of-a-backup-needs-an-address](export-of-a-backup-needs-an-address.md)
 - [export-omits-put-off-records](export-omits-put-off-records.md)
 - [export-runs-out-of-files](export-runs-out-of-files.md)
+- [failed-first-page-moves-the-start](failed-first-page-moves-the-start.md)
 - [failed-put-applies](failed-put-applies.md)
 - [failures-seen-once](failures-seen-once.md)
+- [far-parts-give-up-too-soon](far-parts-give-up-too-soon.md)
 - [fast-client-waits-while-a-node-is-down](fast-client-waits-while-a-node-is-down.md)
 - [fast-clock-makes-an-outage-a-jump](fast-clock-makes-an-outage-a-jump.md)
 - [fast-clocks-never-mended](fast-clocks-never-mended.md)
+- [fast-clocks-prune-the-backup](fast-clocks-prune-the-backup.md)
 - [feed-beside-silent-ones](feed-beside-silent-ones.md)
 - [feed-ends-too-early](feed-ends-too-early.md)
 - [feed-readers-refused](feed-readers-refused.md)
@@ -279,16 +304,22 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [gateways-json-ends-a-backup](gateways-json-ends-a-backup.md)
 - [go-believes-a-gateways-refusal](go-believes-a-gateways-refusal.md)
 - [go-cancel-forgets-outcome](go-cancel-forgets-outcome.md)
+- [go-cannot-cancel-out-of-scope](go-cannot-cancel-out-of-scope.md)
 - [go-client-waits-for-its-own-seq](go-client-waits-for-its-own-seq.md)
 - [go-driver-hides-bugs](go-driver-hides-bugs.md)
+- [go-forgets-an-abandoned-part](go-forgets-an-abandoned-part.md)
 - [go-list-stays-on-refusing-node](go-list-stays-on-refusing-node.md)
 - [go-newest-zero-gives-one](go-newest-zero-gives-one.md)
 - [go-page-waits-for-a-renewal](go-page-waits-for-a-renewal.md)
 - [go-pages-pass-the-gateway-by](go-pages-pass-the-gateway-by.md)
+- [go-part-passes-an-unsent-write](go-part-passes-an-unsent-write.md)
+- [go-retries-cross-a-part](go-retries-cross-a-part.md)
+- [go-second-retry-loses-its-place](go-second-retry-loses-its-place.md)
 - [go-writes-wait-behind-dead-reads](go-writes-wait-behind-dead-reads.md)
 - [gone-shard-hides-lost-follow-ups](gone-shard-hides-lost-follow-ups.md)
 - [grown-route-is-not-braided](grown-route-is-not-braided.md)
 - [grpc-lost-place-says-retry](grpc-lost-place-says-retry.md)
+- [guard-forgets-a-moved-disk](guard-forgets-a-moved-disk.md)
 - [half-down-holds-follow-ups](half-down-holds-follow-ups.md)
 - [half-mended-clock-ages-an-id](half-mended-clock-ages-an-id.md)
 - [half-mended-clocks-fence-for-a-day](half-mended-clocks-fence-for-a-day.md)
@@ -307,6 +338,8 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [id-outlives-its-window](id-outlives-its-window.md)
 - [idle-readers](idle-readers.md)
 - [import-builds-on-a-reused-head](import-builds-on-a-reused-head.md)
+- [import-pipe-revives-deleted-records](import-pipe-revives-deleted-records.md)
+- [import-takes-a-failed-export](import-takes-a-failed-export.md)
 - [import-takes-its-own-room](import-takes-its-own-room.md)
 - [importers-shut-out-clients](importers-shut-out-clients.md)
 - [init-waits-for-ever](init-waits-for-ever.md)
@@ -324,9 +357,12 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [java-feed-repeats-for-ever](java-feed-repeats-for-ever.md)
 - [java-large-write-hangs](java-large-write-hangs.md)
 - [job-resumes-on-a-damaged-image](job-resumes-on-a-damaged-image.md)
+- [json-answers-print-terminal-controls](json-answers-print-terminal-controls.md)
 - [jump-between-owners-expires-a-young-id](jump-between-owners-expires-a-young-id.md)
 - [kafka-segment-below-a-hosted-minimum](kafka-segment-below-a-hosted-minimum.md)
+- [kafka-topics-are-too-weak](kafka-topics-are-too-weak.md)
 - [keep-cannot-free-a-full-destination](keep-cannot-free-a-full-destination.md)
+- [keepers-change-under-a-rebooting-node](keepers-change-under-a-rebooting-node.md)
 - [keeping-for-ever-overflows](keeping-for-ever-overflows.md)
 - [kill-frees-sqlite-journal](kill-frees-sqlite-journal.md)
 - [killed-export-leaves-plain-text](killed-export-leaves-plain-text.md)
@@ -338,6 +374,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [lanes-overfill-the-queue](lanes-overfill-the-queue.md)
 - [lapsed-token-drops-after](lapsed-token-drops-after.md)
 - [lapsed-token-expires-queued-write](lapsed-token-expires-queued-write.md)
+- [large-look-up-is-refused-for-ever](large-look-up-is-refused-for-ever.md)
 - [large-write-never-renews-token](large-write-never-renews-token.md)
 - [large-write-slow-link](large-write-slow-link.md)
 - [last-copy-passes-the-test-proxy](last-copy-passes-the-test-proxy.md)
@@ -346,12 +383,13 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [last-manifest-lost-unseen](last-manifest-lost-unseen.md)
 - [last-prints-more](last-prints-more.md)
 - [last-prints-too-few](last-prints-too-few.md)
+- [last-rebuild-drops-the-statements](last-rebuild-drops-the-statements.md)
 - [late-commit-doubles-kafka-page](late-commit-doubles-kafka-page.md)
 - [late-map-calls-an-id-lost](late-map-calls-an-id-lost.md)
 - [late-mended-clocks-refuse-new-tokens](late-mended-clocks-refuse-new-tokens.md)
+- [late-node](late-node.md)
 - [late-node-refuses-a-lone-client](late-node-refuses-a-lone-client.md)
 - [late-node-refuses-while-ready](late-node-refuses-while-ready.md)
-- [late-node](late-node.md)
 - [late-owner-erases-early](late-owner-erases-early.md)
 - [late-retry-starves-writes](late-retry-starves-writes.md)
 - [late-time-shortens-an-outcome](late-time-shortens-an-outcome.md)
@@ -370,21 +408,27 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [lists-pay-for-others-work](lists-pay-for-others-work.md)
 - [live-shard-queues-with-dead-ones](live-shard-queues-with-dead-ones.md)
 - [locked-record-misses-a-copy](locked-record-misses-a-copy.md)
+- [login-page-ends-the-canvass](login-page-ends-the-canvass.md)
 - [lone-node-cuts-its-log-in-silence](lone-node-cuts-its-log-in-silence.md)
 - [lone-voter-commits-unsynced](lone-voter-commits-unsynced.md)
-- [lone-witness-ages-an-id-later](lone-witness-ages-an-id-later.md)
 - [lone-witness-ages-an-id](lone-witness-ages-an-id.md)
+- [lone-witness-ages-an-id-later](lone-witness-ages-an-id-later.md)
 - [lone-witness-hides-a-lag](lone-witness-hides-a-lag.md)
+- [long-log-gives-way-in-vain](long-log-gives-way-in-vain.md)
 - [long-pause-stops-a-minority](long-pause-stops-a-minority.md)
+- [long-paused-node-passes-for-dead](long-paused-node-passes-for-dead.md)
 - [longer-route-costs-shards](longer-route-costs-shards.md)
 - [look-ups-let-a-leap-in](look-ups-let-a-leap-in.md)
 - [lost-renewal-hangs](lost-renewal-hangs.md)
 - [majority-waits-for-the-reserve](majority-waits-for-the-reserve.md)
 - [many-dead-shards-silence-live-feeds](many-dead-shards-silence-live-feeds.md)
+- [many-peers-pin-admission-at-32](many-peers-pin-admission-at-32.md)
 - [many-reads-stall-typescript-client](many-reads-stall-typescript-client.md)
 - [many-records-fill-their-own-link](many-records-fill-their-own-link.md)
 - [many-retries-overtaken](many-retries-overtaken.md)
 - [many-trimmed-histories](many-trimmed-histories.md)
+- [may-stop-misses-a-cut](may-stop-misses-a-cut.md)
+- [memory-high-is-ignored](memory-high-is-ignored.md)
 - [mended-clock-refuses-all-tokens](mended-clock-refuses-all-tokens.md)
 - [mended-clocks-refuse-new-tokens](mended-clocks-refuse-new-tokens.md)
 - [mended-slow-clocks-erase-records](mended-slow-clocks-erase-records.md)
@@ -393,6 +437,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [merge-waits-until-the-disk-is-full](merge-waits-until-the-disk-is-full.md)
 - [minority-waits-after-an-outage](minority-waits-after-an-outage.md)
 - [missed-end-of-a-tie-puts-off-deadlines](missed-end-of-a-tie-puts-off-deadlines.md)
+- [mixed-writes-swap-in-a-cut](mixed-writes-swap-in-a-cut.md)
 - [move-crowds-a-zone](move-crowds-a-zone.md)
 - [move-waits-for-a-full-disk](move-waits-for-a-full-disk.md)
 - [moved-go-outbox-overwrites-another](moved-go-outbox-overwrites-another.md)
@@ -411,6 +456,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [new-disk-ready-while-shard-is-ownerless](new-disk-ready-while-shard-is-ownerless.md)
 - [new-entry-takes-an-old-age](new-entry-takes-an-old-age.md)
 - [new-record-waits-for-old-outage](new-record-waits-for-old-outage.md)
+- [new-voter-has-no-statement](new-voter-has-no-statement.md)
 - [newest-zero-gives-oldest](newest-zero-gives-oldest.md)
 - [next-build-refuses-todays-data](next-build-refuses-todays-data.md)
 - [ninth-part-cannot-start](ninth-part-cannot-start.md)
@@ -461,6 +507,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [one-suspended-node](one-suspended-node.md)
 - [one-token-stops-changes](one-token-stops-changes.md)
 - [one-token-takes-all-waiting-reads](one-token-takes-all-waiting-reads.md)
+- [orphan-lock-outlasts-failover](orphan-lock-outlasts-failover.md)
 - [outage-doubted-again](outage-doubted-again.md)
 - [outage-recovery-too-slow](outage-recovery-too-slow.md)
 - [outage-shortens-look-back](outage-shortens-look-back.md)
@@ -495,9 +542,12 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [page-read-again-for-another-history](page-read-again-for-another-history.md)
 - [page-reads-the-peers-port](page-reads-the-peers-port.md)
 - [pages-never-grow-for-a-slow-statement](pages-never-grow-for-a-slow-statement.md)
+- [part-id-looks-unapplied](part-id-looks-unapplied.md)
+- [parts-on-slow-disks](parts-on-slow-disks.md)
 - [passing-error-costs-the-long-log](passing-error-costs-the-long-log.md)
 - [passing-error-discards-the-map](passing-error-discards-the-map.md)
 - [passing-read-errors-empty-nodes](passing-read-errors-empty-nodes.md)
+- [patch-of-a-long-history-passes-the-budget](patch-of-a-long-history-passes-the-budget.md)
 - [paused-pair-never-serves-again](paused-pair-never-serves-again.md)
 - [pgbouncer-stops-changes](pgbouncer-stops-changes.md)
 - [pings-swamp-a-slow-node](pings-swamp-a-slow-node.md)
@@ -549,12 +599,14 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [recovery-elsewhere-refused](recovery-elsewhere-refused.md)
 - [recovery-gives-up-before-the-map](recovery-gives-up-before-the-map.md)
 - [recovery-gives-up-on-starting-nodes](recovery-gives-up-on-starting-nodes.md)
+- [recovery-names-too-late-a-time](recovery-names-too-late-a-time.md)
 - [recovery-of-a-retired-cluster-fails](recovery-of-a-retired-cluster-fails.md)
 - [recovery-on-one-slow-clock](recovery-on-one-slow-clock.md)
 - [recovery-passes-over-a-stuck-move](recovery-passes-over-a-stuck-move.md)
 - [recovery-refuses-an-applied-write](recovery-refuses-an-applied-write.md)
 - [recovery-waits-for-its-own-survivor](recovery-waits-for-its-own-survivor.md)
 - [refill-on-a-full-disk](refill-on-a-full-disk.md)
+- [refill-waits-for-an-unrelated-node](refill-waits-for-an-unrelated-node.md)
 - [refusals-keep-a-token-overdue](refusals-keep-a-token-overdue.md)
 - [refusals-lengthen-the-longest-wait](refusals-lengthen-the-longest-wait.md)
 - [refused-consumers-count-as-taken](refused-consumers-count-as-taken.md)
@@ -574,9 +626,11 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [rehearsed-recovery-stops-real-nodes](rehearsed-recovery-stops-real-nodes.md)
 - [rejoined-node-is-removed-again](rejoined-node-is-removed-again.md)
 - [released-consumer-fails-on-empty-feed](released-consumer-fails-on-empty-feed.md)
+- [removal-ends-the-keepers-too-soon](removal-ends-the-keepers-too-soon.md)
 - [removal-spares-a-certificate](removal-spares-a-certificate.md)
 - [remove-believes-a-stale-node](remove-believes-a-stale-node.md)
 - [remove-loses-its-own-node](remove-loses-its-own-node.md)
+- [remove-zone-counts-a-dead-node](remove-zone-counts-a-dead-node.md)
 - [removed-certificate-joins](removed-certificate-joins.md)
 - [removed-node-loops-under-systemd](removed-node-loops-under-systemd.md)
 - [removed-node-outruns-its-test](removed-node-outruns-its-test.md)
@@ -612,10 +666,12 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [restore-forgets-revoked-certificates](restore-forgets-revoked-certificates.md)
 - [restore-ignores-a-successors-revocations](restore-ignores-a-successors-revocations.md)
 - [restore-keeps-outcomes-less-long](restore-keeps-outcomes-less-long.md)
+- [restore-misses-a-running-successor](restore-misses-a-running-successor.md)
 - [restore-misses-old-cluster-without-tls](restore-misses-old-cluster-without-tls.md)
 - [restore-returns-before-ready](restore-returns-before-ready.md)
 - [restore-revives-revoked-tokens](restore-revives-revoked-tokens.md)
 - [restore-revokes-its-own-token](restore-revokes-its-own-token.md)
+- [restore-uses-up-the-time-to-live](restore-uses-up-the-time-to-live.md)
 - [restore-waits-for-hours-in-a-long-window](restore-waits-for-hours-in-a-long-window.md)
 - [restore-waits-for-the-whole-reserve](restore-waits-for-the-whole-reserve.md)
 - [restored-lone-node-never-serves](restored-lone-node-never-serves.md)
@@ -645,9 +701,11 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [rolled-back-volume](rolled-back-volume.md)
 - [root-overruns-ext4](root-overruns-ext4.md)
 - [s3-hangs-and-goes-anonymous](s3-hangs-and-goes-anonymous.md)
+- [s3-settings-are-ignored](s3-settings-are-ignored.md)
 - [salvage-calls-a-short-log-whole](salvage-calls-a-short-log-whole.md)
 - [salvage-forgets-the-cut](salvage-forgets-the-cut.md)
 - [salvage-of-old-copies](salvage-of-old-copies.md)
+- [salvage-replaces-newer-data](salvage-replaces-newer-data.md)
 - [salvaged-table-stays](salvaged-table-stays.md)
 - [same-size-patch-crashes-owners](same-size-patch-crashes-owners.md)
 - [same-size-patch-is-lost](same-size-patch-is-lost.md)
@@ -683,12 +741,14 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [slow-bucket-never-saves-or-restores](slow-bucket-never-saves-or-restores.md)
 - [slow-clock-keeps-a-restarted-node-out](slow-clock-keeps-a-restarted-node-out.md)
 - [slow-copy-to-a-full-disk-never-ends](slow-copy-to-a-full-disk-never-ends.md)
+- [slow-followers-starve-parts](slow-followers-starve-parts.md)
+- [slow-link](slow-link.md)
 - [slow-link-between-two-regions-stops-clients](slow-link-between-two-regions-stops-clients.md)
 - [slow-link-blocks-outbox](slow-link-blocks-outbox.md)
 - [slow-link-stops-consumers](slow-link-stops-consumers.md)
 - [slow-link-stops-list-and-history](slow-link-stops-list-and-history.md)
 - [slow-link-stops-the-verb](slow-link-stops-the-verb.md)
-- [slow-link](slow-link.md)
+- [slow-list-omits-a-gone-shard](slow-list-omits-a-gone-shard.md)
 - [slow-node-fills-the-window](slow-node-fills-the-window.md)
 - [slow-node-in-a-tie-puts-off-deadlines](slow-node-in-a-tie-puts-off-deadlines.md)
 - [slow-node-sends-no-follow-ups](slow-node-sends-no-follow-ups.md)
@@ -726,10 +786,13 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [stray-map-far-ahead](stray-map-far-ahead.md)
 - [stuck-node-keeps-its-batches](stuck-node-keeps-its-batches.md)
 - [stuck-node-never-replaced](stuck-node-never-replaced.md)
+- [stuck-parcels-refuse-a-second-scan](stuck-parcels-refuse-a-second-scan.md)
 - [stuck-write-drags-client-to-silent-nodes](stuck-write-drags-client-to-silent-nodes.md)
 - [successor-under-another-key](successor-under-another-key.md)
 - [suspended-few-erase-records](suspended-few-erase-records.md)
 - [swapped-addresses](swapped-addresses.md)
+- [sweep-drops-an-arriving-shard](sweep-drops-an-arriving-shard.md)
+- [sweep-loses-every-copy](sweep-loses-every-copy.md)
 - [tables-and-clients-overdraw-files](tables-and-clients-overdraw-files.md)
 - [threads-write-out-of-order](threads-write-out-of-order.md)
 - [through-passes-a-change](through-passes-a-change.md)
@@ -758,7 +821,9 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [two-restores-never-end](two-restores-never-end.md)
 - [two-seeds-wait-too-long](two-seeds-wait-too-long.md)
 - [two-targets-take-the-reserve](two-targets-take-the-reserve.md)
+- [typescript-cancels-a-waiting-write](typescript-cancels-a-waiting-write.md)
 - [typescript-drops-then](typescript-drops-then.md)
+- [typescript-outbox-stops-beside-a-log](typescript-outbox-stops-beside-a-log.md)
 - [typescript-retry-keeps-callers-id](typescript-retry-keeps-callers-id.md)
 - [typescript-runs-out-of-ports](typescript-runs-out-of-ports.md)
 - [typescript-silent-node-costs-40s](typescript-silent-node-costs-40s.md)
@@ -776,12 +841,14 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [unusable-node-breaks-the-form](unusable-node-breaks-the-form.md)
 - [upgrade-after-a-recovery](upgrade-after-a-recovery.md)
 - [upgrade-leaves-accented-table](upgrade-leaves-accented-table.md)
+- [upgrade-renames-an-import](upgrade-renames-an-import.md)
 - [upgrade-wait-ignores-a-new-certificate](upgrade-wait-ignores-a-new-certificate.md)
 - [upgraded-go-outbox-sends-nothing](upgraded-go-outbox-sends-nothing.md)
 - [upgraded-node-waits-for-removed-peers](upgraded-node-waits-for-removed-peers.md)
 - [upgraded-record-fails-every-node](upgraded-record-fails-every-node.md)
 - [upgraded-record-swallows-new-events](upgraded-record-swallows-new-events.md)
 - [url-path-dropped](url-path-dropped.md)
+- [variable-accepts-a-loss](variable-accepts-a-loss.md)
 - [verbs-mislead-on-a-retired-cluster](verbs-mislead-on-a-retired-cluster.md)
 - [verify-condemns-a-sound-backup](verify-condemns-a-sound-backup.md)
 - [verify-hides-a-hole](verify-hides-a-hole.md)
@@ -794,6 +861,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [waiting-reads-freeze-nodes](waiting-reads-freeze-nodes.md)
 - [waiting-without-after](waiting-without-after.md)
 - [wary-client-refuses-live-shards](wary-client-refuses-live-shards.md)
+- [with-stores-its-quotes](with-stores-its-quotes.md)
 - [witness-moved-once-waits](witness-moved-once-waits.md)
 - [woken-node-answers-expired-id](woken-node-answers-expired-id.md)
 - [woken-node-refuses-without-the-time](woken-node-refuses-without-the-time.md)
