@@ -14,4 +14,4 @@
 
 **What is left.** A life can still be short by the time that its write spent in a queue of entries that commit steadily, or if another replica, or a restarted one, commits the write long after it was made.
 
-**Test.** `TestALifeCountsFromACommitThatWaitedForDisks` and `TestALifeCountsFromACommitThatWaitedForAMajority` in `verify/sim`.
+**Test.** `TestALifeCountsFromACommitThatWaitedForDisks` and `TestALifeCountsFromACommitThatWaitedForAMajority` in `verify/sim`. `test/known/deadline-counts-from-the-decision` shows what is left, and is expected to fail.
