@@ -63,6 +63,19 @@ It found [one more bug](bugs/new-voter-has-no-statement.md), whose fix took four
 
 The test leaves out a disk that is put back to before it got a replica, which [is still set aside whole](statements.md#what-is-left).
 
+## What we measured
+
+These ran at the commit "sim: hold a refill's copies until the first reboot", on a crowded machine.
+
+**Fresh seeds.** We ran 7,500 with a minority away and 2,500 with forks as well, in blocks of 500 from 15000000022000000, of which every fourth had forks. None gave a wrong answer.
+Seeds 15000000022001483 and 15000000022007010 fail, as [a disk is taken for a fork](bugs/old-disk-forks-from-a-fellow.md). So does 15000000021000228, of a run that was cut short.
+Of [the five that failed in 1.4.0](runs/seeds-1.4.md), 15000000011012482 and 15000000011012661 still do. The other three now have other histories, and their causes are not mended.
+
+**Nine real nodes,** with 18 shards and a client on each. One died, and the others rebooted in turn until it was rebuilt, whenever the line `keepers` had no warning.
+All 20 runs ended with no operator. They had 167 reboots, 136 of them while the dead node still voted. Of 491,545 writes none was answered wrongly, and the longest wait was 5.2 s, which includes up to 3 s of being off.
+
+A copy begins anew when a node that it needs reboots. In a first trial with 100 kB/s and a reboot every 9 s, no copy ended in three minutes, though the shards served. The runs above had less data and twice the rate.
+
 ## Two faults that still need a person
 
 **All power fails, and one machine stays off.** The two histories of [statements.md](statements.md#what-must-still-wait) stand. A witness outside the cluster's disks, such as a volume's serial, was not tried.
