@@ -20,6 +20,16 @@ A client that writes to one shard as fast as its window allows has an eighth few
 
 ## Batchers and outboxes
 
+Their machine limits the ids that have no answer. Lanes whose last three calls have settled nothing now count for half of that limit at most.
+
+Two wider rules were tried. In the machine's random test, each let more writes end as expired without having been sent, probably because more ids were out when a disaster came. This is the count in its worst mix:
+
+| Rule | Writes |
+|---|--:|
+| Before, and with the rule that was chosen | at most 108 |
+| A lane counts as slow from its first failure | 133 |
+| The same, and [lanes take turns at new ids](runs/lanes-take-turns-at-ids.patch) | 151 |
+
 The queue of asynchronous writes has a second pool of 10,000 places. A write uses that if the first is full, most of the 16 oldest writes wait for one shard, and it does not change that shard.
 TypeScript's `room` takes the write's key for this.
 
@@ -28,5 +38,5 @@ TypeScript's `room` takes the write's key for this.
 - A caller that makes a write to the slow shard still waits for room, so a program with one producer stops there. Go's gets `ErrQueueFull`.
 - Plain writes in Java, Python and TypeScript keep their order across shards, as is promised. So they wait for a slow shard until it is stuck.
 - Reads of a slow shard take places in Go as before.
-- A slow shard that is not stuck can keep all ids of a batcher or an outbox.
+- A batcher or an outbox gives ids to its oldest writes first. So the backlog of a shard that is slow, but settles a write in one call of three, still delays the others.
 - Two slow shards can fill both pools.

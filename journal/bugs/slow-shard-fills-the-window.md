@@ -1,6 +1,6 @@
 # slow-shard-fills-the-window
 
-**State.** Fixed, but for the ids of batchers and outboxes.
+**State.** Fixed in the Go client. Batchers and outboxes are fixed for a shard that settles nothing, and [some cases are left](../slow-shard.md#what-is-left).
 
 **Found by** a run of the whole system at full size.
 
@@ -12,4 +12,4 @@
 
 **Cost.** A Go client has at most seven eighths of `MaxInFlight` out to one shard, and half while that shard is slow. Each library may hold twice as many writes as before.
 
-**Test.** `TestOneSlowShardHoldsUpNoOther` in `client` and the case `async-slow-shard-fills-the-queue`.
+**Test.** `TestOneSlowShardHoldsUpNoOther` in `client`, the story `slow-shard` of the outbox's machine, and the case `async-slow-shard-fills-the-queue`.

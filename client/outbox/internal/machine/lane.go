@@ -101,6 +101,9 @@ func (l *lane) unanswered() (open []*entry) {
 // inTrouble lanes are sent apart, so that they hold up no others, and get no more ids.
 func (l *lane) inTrouble() bool { return l.failures > 0 || l.silences > 1 }
 
+// isSlow leaves out a short fault. That may be the start of a disaster, which each further id would have to get through.
+func (l *lane) isSlow() bool { return l.failures > 2 }
+
 func (l *lane) recover() { l.failures, l.silences, l.retryAt, l.stuck, l.trouble = 0, 0, 0, false, nil }
 
 func (m *Machine) shardOf(key string) int64 { return int64(api.ShardOf(key, int(m.shards))) }

@@ -121,6 +121,7 @@ func (m *Machine) settleLanes() (lanes []*lane) {
 	}
 	slices.SortFunc(lanes, byFirstWrite)
 	m.used = 0
+	var troubled int64
 	for _, l := range lanes {
 		if !l.busy {
 			m.settle(l)
@@ -129,10 +130,13 @@ func (m *Machine) settleLanes() (lanes []*lane) {
 			delete(m.lanes, l.shard)
 		} else if !l.writes[0].hasID() && !m.needsSearch(l) {
 			l.recover() // No call of its own is left that could show it.
+		} else if !l.stuck && l.isSlow() {
+			troubled += weightOf(l.unanswered())
 		} else if !l.stuck {
 			m.used += weightOf(l.unanswered())
 		}
 	}
+	m.used += min(troubled, (m.limit+1)/2) // Slow shards leave the rest to the others.
 	for _, f := range m.flights {
 		if f.kind == Claim {
 			m.used += weightOf(f.entries)

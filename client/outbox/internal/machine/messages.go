@@ -10,7 +10,7 @@ const (
 type Config struct {
 	// Name is the device's name.
 	Name string `json:"name"`
-	// MaxInFlight bounds the unanswered ids, apart from those of stuck shards. It is from 1 to 1,000.
+	// MaxInFlight bounds the unanswered ids, apart from those of stuck shards. Slow shards count for half of it at most. It is from 1 to 1,000.
 	MaxInFlight int64 `json:"maxInFlight"`
 	// Jitter scales each pause, in thousandths. It is drawn from 750 to 1,250.
 	Jitter int64 `json:"jitter"`

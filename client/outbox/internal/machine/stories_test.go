@@ -3,6 +3,7 @@ package machine
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -393,6 +394,23 @@ var stories = []story{
 		d.scan(here)
 		w.drain(second)
 		w.expect(Send, 1)
+	}, "APPLIED APPLIED APPLIED APPLIED"},
+	{"slow-shard", "An overloaded shard has every id. Half of the limit is left to the other shard all the same.", func(w *world, d *device) {
+		w.maxInFlight = 2
+		d.open()
+		d.intercept = func(call Call) (*Reply, bool) {
+			if call.Kind != Send || d.rows[call.Items[0].Number].Key != here {
+				return nil, false
+			}
+			return &Reply{Answers: slices.Repeat([]Answer{{Outcome: "UNKNOWN", Cause: "OVERLOADED"}}, len(call.Items))}, true
+		}
+		d.scan(here, here, here)
+		d.run(100 * millisecond)
+		d.scan(there)
+		if d.run(2 * second); len(d.rows) != 3 {
+			w.t.Fatalf("the file has %v", d.rows)
+		}
+		d.intercept = nil
 	}, "APPLIED APPLIED APPLIED APPLIED"},
 	{"locked", "A part's shard is dead. The write is set aside as trouble, and its id does not count against the limit.", func(w *world, d *device) {
 		w.shards = newWorld(w.t, 1, 64).shards

@@ -162,6 +162,10 @@ class Lane:
         """Such a lane is sent apart, so that it holds up no other, and gets no more ids."""
         return self.failures > 0 or self.silences > 1
 
+    def is_slow(self) -> bool:
+        """A short fault does not count. It may be the start of a disaster, which each further id would have to get through."""
+        return self.failures > 2
+
     def looks_next(self) -> bool:
         """A gateway may refuse only this write, or lose its answers. So after two silences every other call is a look-up."""
         return self.silences > 0 and self.silences % 2 == 0

@@ -167,6 +167,7 @@ class Machine(State):
     def _settle_lanes(self) -> list[Lane]:
         """Returns the lanes that still have writes, oldest first."""
         self.used = sum(weight_of(flight.entries) for flight in self.flights.values() if flight.call.kind == "claim")
+        troubled = 0
         for lane in self._oldest_first():
             if not lane.busy:
                 settle(self, lane)
@@ -174,8 +175,11 @@ class Machine(State):
                 del self.lanes[lane.shard]
             elif not lane.writes[0].has_id() and not needs_search(self, lane):
                 lane.recover()  # No call of its own is left that could show it.
+            elif not lane.stuck and lane.is_slow():
+                troubled += weight_of(lane.unanswered())
             elif not lane.stuck:
                 self.used += weight_of(lane.unanswered())
+        self.used += min(troubled, (self.limit + 1) // 2)  # Slow shards leave the rest to the others.
         return self._oldest_first()
 
     def _oldest_first(self) -> list[Lane]:

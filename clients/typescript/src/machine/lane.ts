@@ -140,6 +140,11 @@ export class Lane {
     return this.failures > 0 || this.silences > 1;
   }
 
+  /** A short fault does not count. It may be the start of a disaster, which each further id would have to get through. */
+  isSlow(): boolean {
+    return this.failures > 2;
+  }
+
   recover(): void {
     this.failures = this.silences = this.retryAt = 0;
     this.stuck = false;

@@ -275,6 +275,7 @@ export class Machine extends Contact {
   /** Returns the lanes that still have writes, oldest first. */
   #settleLanes(): Lane[] {
     this.used = 0;
+    let troubled = 0;
     for (const l of [...this.lanes.values()].sort(byFirstWrite)) {
       if (!l.busy) {
         settle(this, l);
@@ -283,10 +284,13 @@ export class Machine extends Contact {
         this.lanes.delete(l.shard);
       } else if (!l.writes[0].hasID() && !needsSearch(this, l)) {
         l.recover(); // No call of its own is left that could show it.
+      } else if (!l.stuck && l.isSlow()) {
+        troubled += weightOf(l.unanswered());
       } else if (!l.stuck) {
         this.used += weightOf(l.unanswered());
       }
     }
+    this.used += Math.min(troubled, Math.ceil(this.limit / 2)); // Slow shards leave the rest to the others.
     for (const f of this.flights.values()) {
       this.used += f.call.kind === "claim" ? weightOf(f.entries) : 0;
     }

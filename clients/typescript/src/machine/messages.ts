@@ -7,7 +7,7 @@ export const divide = (a: number, b: number): number => Math.trunc(a / b);
 
 export interface Config {
   name: string;
-  /** Bounds the unanswered ids, apart from those of stuck shards. */
+  /** Bounds the unanswered ids, apart from those of stuck shards. Slow shards count for half of it at most. */
   maxInFlight: number;
   /** Scales each pause, in thousandths. */
   jitter: number;

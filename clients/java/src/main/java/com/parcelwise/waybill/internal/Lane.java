@@ -61,6 +61,11 @@ final class Lane {
         return silences > 0 && silences % 2 == 0;
     }
 
+    /** A short fault does not count. It may be the start of a disaster, which each further id would have to get through. */
+    boolean isSlow() {
+        return failures > 2;
+    }
+
     void recover() {
         failures = silences = retryAt = 0;
         stuck = false;

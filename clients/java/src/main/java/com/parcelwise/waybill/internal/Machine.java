@@ -332,6 +332,7 @@ public final class Machine {
     /** Returns the lanes that still have writes, oldest first. */
     private List<Lane> settleLanes() {
         used = 0;
+        long troubled = 0;
         for (Lane lane : oldestFirst()) {
             if (!lane.busy) {
                 settling.settle(lane);
@@ -340,10 +341,13 @@ public final class Machine {
                 lanes.remove(lane.shard);
             } else if (!lane.first().hasId() && !lookback.needsSearch(lane)) {
                 lane.recover(); // No call of its own is left that could show it.
+            } else if (!lane.stuck && lane.isSlow()) {
+                troubled += Pending.weightOf(lane.unanswered());
             } else if (!lane.stuck) {
                 used += Pending.weightOf(lane.unanswered());
             }
         }
+        used += Math.min(troubled, (limit + 1) / 2); // Slow shards leave the rest to the others.
         for (Flight flight : flights.values()) {
             used += flight.call.kind == Kind.CLAIM ? Pending.weightOf(flight.writes) : 0;
         }
