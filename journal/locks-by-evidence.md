@@ -88,3 +88,15 @@ Two earlier runs, in which writes were not yet told when to come back, fell from
 
 Plain writes can't be told apart. Writes with a part may have lost up to a quarter, though the spread is as large. Each now logs [a note of its id](bugs/part-id-looks-unapplied.md), and its home encodes the request once.
 The 50,000 a second on 12 cores were not measured again.
+
+## What is left
+
+**The check of progress failed in 5 of 2,300 fresh seeds.** Its bounds were not changed. Run one with `-run MakeProgress -progress-seed N`.
+
+| Seeds | What happened |
+|---|---|
+| 99000494, 99000955 | The oldest write was decided, but its parts were not yet done after about 11 and 14 commits. The cause is not known. |
+| 99000851 | A write waited 1.2 s for a lock on quick disks, and was resting when it became the oldest. Why that lock lasted is not known. |
+| 99000830, 99000987 | A slow node sent the client away, which then rested for a second. The check does not allow for that, so it seems to be wrong here. |
+
+**In format 10, [a trail can outlast its follow-up](bugs/delivered-follow-up-blocks-a-record.md).** That should be mended before the format is frozen.
