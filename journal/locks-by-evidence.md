@@ -91,7 +91,7 @@ The 50,000 a second on 12 cores were not measured again.
 
 ## What is left
 
-**The check of progress failed in 5 of 2,300 fresh seeds.** Its bounds were not changed. Run one with `-run MakeProgress -progress-seed N`.
+**The check of progress failed in 5 of the last 1,200 fresh seeds.** Its bounds were not changed. Run one with `-run MakeProgress -progress-seed N`.
 
 | Seeds | What happened |
 |---|---|
