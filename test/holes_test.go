@@ -173,6 +173,25 @@ func TestAHarmedClusterMendsItselfInARollingUpgrade(t *testing.T) {
 	q.requireEveryReplicaWhole()
 }
 
+func TestNoLossIsOfferedWithoutNamingDataThatWasSetAside(t *testing.T) {
+	effort.SkipUnlessThorough(t)
+	t.Parallel()
+	q := newQueues(t, binary)
+	n1 := q.Node("n1")
+	id := q.report(n1).Cluster
+	q.makeHoles(n1, 0)
+	for _, node := range q.Nodes()[1:] {
+		require.NoError(t, node.Stop())
+		require.NoError(t, os.Rename(filepath.Join(node.Dir, "data"), filepath.Join(node.Dir, "set-aside-1-of-"+id)))
+	}
+	for _, node := range q.Nodes() {
+		require.NoError(t, node.Restart())
+	}
+	const advice = "data that was set aside on n2,n3 may have"
+	q.awaitStatus(advice)
+	require.Contains(t, begin(t, nil, "shard", "recover", q.addr()).succeeds(), advice)
+}
+
 // Version 1.4.0 sets its whole store aside at the first hole.
 func TestSalvageCountsTheShardsWithHoles(t *testing.T) {
 	effort.SkipUnlessThorough(t)

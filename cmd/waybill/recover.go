@@ -66,6 +66,11 @@ func newShardRecoverCommand() *cobra.Command {
 				return fmt.Errorf("%w\nNothing was changed", err)
 			}
 		}
+		if len(losses) > 0 {
+			for _, advice := range losses[0].SetAside {
+				fmt.Fprintln(out, advice)
+			}
+		}
 		if keepers.Lost {
 			fmt.Fprintln(out, "most keepers have lost their disks. --accept-loss chooses new ones, which by itself loses nothing")
 		}

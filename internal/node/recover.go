@@ -18,7 +18,7 @@ import (
 )
 
 func (t *transfer) sendRemains() error {
-	held := feed.Held{EndedRuns: t.node.mark.EndedRuns()}
+	held := feed.Held{EndedRuns: t.node.mark.EndedRuns(), SetAside: new(t.node.hasSetAside.Load())}
 	known, err := t.await(timeout.Contact, func(c *core.Core) (known bool) {
 		held.Run, held.Lineage, held.Revision = c.Run(), c.Map().LineageName().String(), c.Map().Revision
 		self, _ := c.Map().NodeNamed(t.node.config.Catalog.Name)

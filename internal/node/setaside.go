@@ -42,6 +42,8 @@ func (n *Node) dropSetAside(ctx context.Context) {
 			if err := n.directory.DropSetAside(); err != nil {
 				n.config.Logger.Warn("could not delete data that was set aside", "error", err)
 			}
+			left, err := n.directory.SetAside()
+			n.hasSetAside.Store(len(left) > 0 || err != nil)
 			return
 		}
 	}

@@ -37,6 +37,8 @@ type Report struct {
 	Member    Member `json:"member,omitempty"`
 	// Damaged has in order the shards whose copies in its store wait to be replaced.
 	Damaged []uint32 `json:"damaged,omitempty"`
+	// SetAside says whether its directory holds data that was set aside. Programs up to 1.4.0 don't say.
+	SetAside *bool `json:"set_aside,omitempty"`
 	// DiskStuck is true while its own disk ends no sync, answers no read, or is too far behind for any write.
 	DiskStuck bool `json:"disk_stuck,omitempty"`
 	// NoRoomFor has the shards whose snapshots have lately not fitted on its disk, each with the revision of its placement then.

@@ -179,6 +179,9 @@ func sumUp(state *catalog.State, seen *survey.Survey, health catalog.Health) Sta
 	status.Keepers, status.TrustsDisks = sumUpKeepers(seen), state.Trust.On
 	status.Problems = append(status.Problems, status.keeperProblems()...)
 	status.Problems = append(status.Problems, damagedCopies(state, seen)...)
+	if status.ShardsOwned+status.ShardsFenced < status.Shards {
+		status.Problems = append(status.Problems, setAsideData(state, seen)...)
+	}
 	status.Problems = append(status.Problems, cuts(state, seen)...)
 	status.Problems = append(status.Problems, failedDisks(state, seen)...)
 	status.Problems = append(status.Problems, lackOfRoom(state, seen)...)

@@ -39,6 +39,8 @@ type Loss struct {
 	Overwritten int
 	// HasHoles means that no replica is sound, and that the survivor lacks some events. EachHole lists them.
 	HasHoles bool
+	// SetAside says which nodes may have more of it in data that they set aside. It is the same for all the losses of one look.
+	SetAside []string
 
 	node       cluster.NodeID
 	generation uint64
@@ -174,8 +176,13 @@ func (r *remote) losses(ctx context.Context, inDoubt InDoubt) (losses []Loss, er
 		}
 	}
 	machines := countMachines(view.Names, answers, remains, losses)
+	var setAside admin.SetAside
+	for node, held := range answers {
+		setAside.Add(view.Names[node], held.SetAside, slices.ContainsFunc(held.Replicas, func(r shard.Remains) bool { return r.Damaged }))
+	}
+	advice := setAside.Advice()
 	for i := range losses {
-		losses[i].machines = machines
+		losses[i].machines, losses[i].SetAside = machines, advice
 	}
 	return losses, nil
 }

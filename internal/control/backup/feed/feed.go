@@ -65,6 +65,8 @@ type Held struct {
 	// PeerRuns has the latest run that the node has met of each disk of its peers.
 	EndedRuns []uint64                         `json:"ended_runs,omitempty"`
 	PeerRuns  map[cluster.DiskID]identity.Boot `json:"peer_runs,omitempty"`
+	// SetAside is as in the node's report.
+	SetAside *bool `json:"set_aside,omitempty"`
 	// FoundingDisk is as in the map.
 	FoundingDisk cluster.DiskID `json:"founding_disk,omitempty"`
 	// Disk is the one that the node runs on, and Keepers and Trust are as in the map.
