@@ -1,12 +1,12 @@
 # For bugs that a story in the simulator shows. Source it after lib.sh.
 
-# tell NAME [PACKAGE] plays probes/NAME.go as a test of the simulator, or of that package, and succeeds if that passes.
+# tell NAME [PACKAGE [FLAGS...]] plays probes/NAME.go as a test of the simulator, or of that package, and succeeds if that passes.
 tell() {
   local package=${2:-internal/verify/sim}
   sed 1d "$HERE/probes/$1.go" >"$T/story.go"
   jq -n --arg from "$PWD/$package/known_story_test.go" --arg to "$T/story.go" '{Replace: {($from): $to}}' >"$T/overlay.json"
   go test -c -vet=off -overlay "$T/overlay.json" -o "$T/sim.test" "./$package" || cannot "the story does not build"
-  "$T/sim.test" -test.run "$(grep -om1 '^func Test\w*' "$T/story.go" | cut -c6-)\$" >"$T/sim.out" 2>&1
+  "$T/sim.test" -test.run "$(grep -om1 '^func Test\w*' "$T/story.go" | cut -c6-)\$" "${@:3}" >"$T/sim.out" 2>&1
 }
 
 # bug_if PATTERN takes that part of the story's failure as the verdict.
