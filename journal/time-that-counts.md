@@ -13,4 +13,4 @@
 | Let any heir count from its own commit of an inherited entry, if it got that over 4 s ago | Tried, and wrong. An heir can't tell whether the old owner had committed the entry. A laggard lost 4.3 s and a follower that was cut off 9 s, although only a minority had failed, and two stories caught that. Only the owner that left the entry waiting knows. |
 
 **Why no test saw it.** The simulator demanded the bug: its check of the odometer's pace held for any steady owner, closed or not, and it counted a life from when the write was sent.
-That check now rests while a shard is closed, for 4 s afterwards, and while entries have waited for a second without a commit. A new check demands that the odometer stands while the shard is closed.
+That check now rests while a shard is closed, for 4 s afterwards, and while an entry with a deadline has waited for a second without a commit. A new check demands that the odometer stands while the shard is closed.

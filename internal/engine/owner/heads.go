@@ -154,6 +154,7 @@ func (o *Owner) change(h *head, effect *record.Effect, w *entry.Write) {
 		o.env.noteCreated(h.id)
 	}
 
+	deadline := record.ExpiresAt(h.latest)
 	if o.env.Limits.Reached(limit.WholeHeadBytes, len(h.latest)) {
 		h.latest, w.Head = effect.ApplyTo(h.latest), effect.Patch
 	} else {
@@ -162,7 +163,10 @@ func (o *Owner) change(h *head, effect *record.Effect, w *entry.Write) {
 	}
 	o.env.Cache.Set(o.cacheKey(h.id), h.latest, h.entry)
 	if record.Marked(w.Head) {
-		o.applied.Expiring, o.deadlineSet, o.standstill.deadlineEntry = true, o.env.Now.Mono, open.number
+		o.applied.Expiring, o.deadlineSet = true, o.env.Now.Mono
+		if set := record.ExpiresAt(h.latest); set != 0 && set != deadline {
+			o.standstill.deadlineEntry = open.number
+		}
 	}
 	w.Key, w.Events = h.key, effect.Events
 }

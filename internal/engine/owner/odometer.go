@@ -21,12 +21,12 @@ const (
 type standstill struct {
 	// until is the end of the settleTime after the shard was last closed, and seen when leaveOutStandstill last ran.
 	until, seen time.Duration
-	// progress is when an entry last applied, and deadlineEntry the number of the last that has a record with a deadline.
+	// progress is when an entry last applied, and deadlineEntry the number of the last that sets a deadline.
 	progress      time.Duration
 	deadlineEntry uint64
 }
 
-// DeadlineWaits reports whether an entry with a deadline has yet to commit, and gives its term.
+// DeadlineWaits reports whether an entry that sets a deadline has yet to commit, and gives its term.
 func (o *Owner) DeadlineWaits() (term uint64, waits bool) {
 	return o.applied.Term, o.standstill.deadlineEntry > o.pending.applied
 }

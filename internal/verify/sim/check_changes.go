@@ -61,7 +61,7 @@ func recordAfter(happened []happening) *api.Record {
 				r.Counters[op.GetAdd().Field] = result.GetTotal()
 			case op.GetAppend() != nil:
 				r.Histories[op.GetAppend().Field] = result.GetPosition()
-			case op.GetMove() != nil && op.GetMove().From == op.GetMove().To: // It changes nothing.
+			case op.GetMove() != nil && op.GetMove().From == "" && op.GetMove().To == "": // It creates nothing.
 			case op.GetMove() != nil, op.GetSet() != nil:
 				r.States[cmp.Or(op.GetMove().GetField(), op.GetSet().GetField())] = result.GetState()
 			case op.GetDelete() != nil:

@@ -1,11 +1,14 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"github.com/parcelwise/waybill/internal/base/timeout"
+	"github.com/parcelwise/waybill/internal/engine/raftlog"
 	"github.com/parcelwise/waybill/internal/engine/shard"
 	"github.com/parcelwise/waybill/internal/model/entry"
+	"github.com/parcelwise/waybill/internal/model/record"
 )
 
 // A shard's odometer and its two edges decide what is destroyed. So each entry's are held to true time.
@@ -55,7 +58,7 @@ type standing struct {
 	waitsFrom   time.Duration
 }
 
-// mayStand reports whether a shard is closed, has only just opened, or has committed nothing for a second although entries wait.
+// mayStand reports whether a shard is closed, has only just opened, or has committed nothing for a second although a deadline waits.
 func (w *world) mayStand(l *ledger, owner *shard.Replica) bool {
 	s := &l.standing
 	// A new generation starts closed, and its first owner may open between two watches.
@@ -69,10 +72,23 @@ func (w *world) mayStand(l *ledger, owner *shard.Replica) bool {
 	} else if counted := micros(l.last.times.Odometer() - s.closedAt.times.Odometer()); s.closedAt.times.Fence != 0 && counted > w.mostCounted(0) {
 		w.violate(OnTime, "the odometer of shard %d has counted %v while the shard was closed", l.shard, counted)
 	}
-	if len(owner.Log().Unapplied()) == 0 || s.waitsBehind != l.last {
+	if !slices.ContainsFunc(owner.Log().Unapplied(), hasDeadline) || s.waitsBehind != l.last {
 		s.waitsBehind, s.waitsFrom = l.last, w.now
 	}
 	return s.opened != 0 && w.now < s.opened+timeout.Longest || w.now-s.waitsFrom >= time.Second-2*watchPeriod
+}
+
+func hasDeadline(e raftlog.Entry) bool {
+	if e.ChangesMembers() || len(e.Data) == 0 {
+		return false
+	}
+	var logged entry.Write
+	for reader := entry.Read(e.Data); reader.Next(&logged); {
+		if record.Marked(logged.Head) {
+			return true
+		}
+	}
+	return false
 }
 
 // mostCounted returns the most that an odometer may count in a span of true time.

@@ -48,3 +48,16 @@ func TestALifeCountsFromACommitThatWaitedForAMajority(t *testing.T) {
 		s.livesOnceApplied(owner, 20*time.Second)
 	})
 }
+
+func TestAWaitingWriteThatSetsNoDeadlinePutsNoneOff(t *testing.T) {
+	tell(t, 7, func(s script) {
+		owner, first, second := s.cast()
+		set := s.applyFor(owner, 25*time.Second)
+		s.runFor(time.Second)
+		wr := s.stamped(owner)
+		s.isolate(first, 15*time.Second)
+		s.isolate(second, 20*time.Second)
+		s.submit(owner, wr.copy(), wr, nil)
+		s.lives(owner, set, 25*time.Second, 0)
+	})
+}
