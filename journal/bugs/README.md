@@ -7,12 +7,16 @@ Older bugs are in [the journal's index](../README.md#bugs).
 
 - [busy-scanners-catch-up-late](busy-scanners-catch-up-late.md)
 - [cold-page-reads-every-table](cold-page-reads-every-table.md)
+- [damage-and-rollback-lose-a-write](damage-and-rollback-lose-a-write.md)
 - [dead-joiners-and-one-death](dead-joiners-and-one-death.md)
+- [deferred-follow-ups-have-no-age](deferred-follow-ups-have-no-age.md)
+- [delivered-follow-up-blocks-a-record](delivered-follow-up-blocks-a-record.md)
 - [early-removal-spoils-the-old-disk](early-removal-spoils-the-old-disk.md)
 - [id-reused-on-another-shard](id-reused-on-another-shard.md)
 - [idle-node-feeds-its-ballast-to-a-writer](idle-node-feeds-its-ballast-to-a-writer.md)
 - [late-owner-still-tells-its-time](late-owner-still-tells-its-time.md)
 - [lost-nodes-started-on-fast-clocks](lost-nodes-started-on-fast-clocks.md)
+- [mending-sets-old-nodes-aside](mending-sets-old-nodes-aside.md)
 - [moving-load-overtakes-after-an-outage](moving-load-overtakes-after-an-outage.md)
 - [overload-loses-goodput](overload-loses-goodput.md)
 - [ownerless-shard-puts-off-deadlines](ownerless-shard-puts-off-deadlines.md)
@@ -21,6 +25,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [reboot-without-a-region-sinks-the-rate](reboot-without-a-region-sinks-the-rate.md)
 - [recovered-gap-stops-an-import](recovered-gap-stops-an-import.md)
 - [recovery-on-mended-clocks](recovery-on-mended-clocks.md)
+- [recovery-takes-one-harmed-copy](recovery-takes-one-harmed-copy.md)
 - [restart-on-tmpfs-takes-the-reserve](restart-on-tmpfs-takes-the-reserve.md)
 - [restore-of-mended-clocks](restore-of-mended-clocks.md)
 - [restore-on-slow-clocks](restore-on-slow-clocks.md)
@@ -30,6 +35,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [slow-heir-puts-off-deadlines](slow-heir-puts-off-deadlines.md)
 - [slow-link-puts-off-deadlines](slow-link-puts-off-deadlines.md)
 - [small-log-overtakes-a-quick-consumer](small-log-overtakes-a-quick-consumer.md)
+- [sound-replica-too-far-behind](sound-replica-too-far-behind.md)
 - [starved-node-holds-writes](starved-node-holds-writes.md)
 - [starved-nodes-start-slowly](starved-nodes-start-slowly.md)
 - [sweep-misses-limits](sweep-misses-limits.md)
@@ -860,6 +866,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [waiting-read-outlasts-its-token](waiting-read-outlasts-its-token.md)
 - [waiting-reads-freeze-nodes](waiting-reads-freeze-nodes.md)
 - [waiting-without-after](waiting-without-after.md)
+- [waiting-write-puts-off-all-deadlines](waiting-write-puts-off-all-deadlines.md)
 - [wary-client-refuses-live-shards](wary-client-refuses-live-shards.md)
 - [with-stores-its-quotes](with-stores-its-quotes.md)
 - [witness-moved-once-waits](witness-moved-once-waits.md)

@@ -10,3 +10,5 @@ for the same key then get `LOCKED` until that home is back, and `waybill status`
 **Cause.** Only the home can end a trail, and it is asked only at a tick, or when a write waits.
 
 **A fix, not yet tried.** Let the commit carry each follow-up's own number, and ask the follow-up's target too, whose mark shows whether it is done. Count the trails without an answer in `status`.
+
+**Test.** `test/known/delivered-follow-up-blocks-a-record` is expected to fail.
