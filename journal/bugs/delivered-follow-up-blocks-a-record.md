@@ -1,6 +1,6 @@
 # delivered-follow-up-blocks-a-record
 
-**State.** Open, and only in [format 10](../format-10.md), which is a draft. It has no test in this repository yet.
+**State.** Open, and only in [format 10](../format-10.md), which is a draft.
 
 **Found by** an independent test of the fix for [`follow-ups-of-a-part-cross`](follow-ups-of-a-part-cross.md).
 
