@@ -13,7 +13,7 @@ Each shard is first asked for a mark under the name that 1.4.0 would have used. 
 
 To print a cut in a fixed order would have mended only this pipe, and not a sorted file. To keep each shard's order in memory would take 12 bytes for every record of the file, so the order goes to a second temporary file.
 
-**Cost.** Each shard takes one more request, and the command reads each piece from its temporary file by itself.
+**Cost.** Each shard takes one more request, and the command reads each piece from its temporary file by itself. A million rows take [a fifth longer](../runs/after-1.4.0.md#what-the-fixes-cost).
 
 **What is left.** An import that 1.4.0 began is recognized only in the order that it had then. Its name has no trace of anything else.
 
