@@ -15,7 +15,7 @@ const recentContact = time.Second
 //
 // An id ages from now on, sent or not. So NewID waits while the cluster is out of reach.
 // The write has its place in the client's order from this call on, so NewID also waits
-// for the client's earlier writes that have no id yet.
+// for the client's earlier writes that have no id yet. Those of a stuck shard get theirs at once.
 func (c *Client) NewID(ctx context.Context, key string) (ID, error) {
 	d := c.driver
 	if err := d.await(ctx, newRequest(session.Turn, SavedWrite{ID: ID{Key: key}})); err != nil {

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"fmt"
+	"io"
 	"testing"
 	"time"
 
@@ -127,5 +128,50 @@ func TestALateRetryOfAnEarlierRunHoldsBackLaterWrites(t *testing.T) {
 		issueRetry(t.Context(), c, old)
 		issue(t.Context(), c, bag, "new").applied(t)
 		require.Equal(t, []string{"out", "old", "new"}, f.history(bag))
+	})
+}
+
+func TestTakingAnIDWaitsForNoDeadShard(t *testing.T) {
+	for _, save := range []func(SavedWrite) error{nil, func(SavedWrite) error { time.Sleep(time.Millisecond); return nil }} {
+		for _, outage := range []time.Duration{0, 3 * fakePark} {
+			inBothStyles(t, func(t *testing.T, f *fakeCluster, config Config) {
+				config.MaxInFlight = 8
+				c := f.dial(config)
+				f.with(func() { f.nodes[1].health = killed })
+				var events []string
+				var waiting []*future
+				for i := range 30 {
+					events, waiting = append(events, fmt.Sprint(i)), append(waiting, newFuture())
+					require.NoError(t, c.SaveAndWriteAsync(t.Context(), bag, []Op{Append("log", events[i])}, save, waiting[i].finish))
+				}
+				time.Sleep(outage)
+				issueRetry(t.Context(), c, savedWith(t, c, "scanned", truck)).applied(t)
+				load := savedWith(t, c, "loaded", truck, bag)
+				loaded := issueRetry(t.Context(), c, load)
+				time.Sleep(fakePark)
+
+				f.with(func() { f.nodes[1].health = healthy })
+				for _, w := range waiting {
+					require.Less(t, w.applied(t).receipt.ID.Seq, load.ID.Seq, "after a restart only the seqs tell the order")
+				}
+				loaded.applied(t)
+				require.Equal(t, append(events, "loaded"), f.history(bag))
+			})
+		}
+	}
+}
+
+func TestAFailedSaveEndsTheWritesThatATakenIDWaitsFor(t *testing.T) {
+	onFake(t, func(t *testing.T, f *fakeCluster) {
+		c, unsaved := f.dial(Config{}), newFuture()
+		f.with(func() { f.nodes[1].health = killed })
+		issue(t.Context(), c, bag, "out")
+		time.Sleep(3 * fakePark)
+		failSlowly := func(SavedWrite) error { time.Sleep(time.Second); return io.ErrShortWrite }
+		require.NoError(t, c.SaveAndWriteAsync(t.Context(), bag, []Op{Append("log", "unsaved")}, failSlowly, unsaved.finish))
+		later := issue(t.Context(), c, bag, "later")
+		savedWith(t, c, "scanned", truck)
+		require.ErrorIs(t, unsaved.wait(t), ErrNotSent)
+		require.ErrorIs(t, later.wait(t), ErrNotSent)
 	})
 }

@@ -21,6 +21,7 @@ A retry takes its own seq, or the position of the call that it takes over from. 
 | Refuse new writes at the bound | Only a new write has the old ones sent again, so the client would stop for good. |
 
 So a call that takes an id ahead waits for all earlier writes without one, in all four libraries. That costs only programs that mix the two ways, and only while a write cannot be sent.
+That proved too dear, since a dead shard's writes cannot be sent for days. See [how the wait was narrowed](bugs/new-id-waits-for-a-dead-shard.md).
 
 One mistake was made on the way. A late retry of an earlier run goes ahead of new writes in its lane, so a third write followed the one that was out, and passed the retry. A write now waits while its lane begins with another identity.
 

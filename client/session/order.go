@@ -193,16 +193,50 @@ func (w *Call) stopYielding() {
 	p.lane.wanted--
 }
 
-// takeTurn ends a Turn, or has it wait for an earlier write that has no id. The id that is then made may be for a write
-// with a part in any shard. After a restart only the seqs tell the order, so it must be the higher one.
+// takeTurn ends a Turn once the earlier writes have their ids. The id that is then made may be for a write with a part
+// in any shard. After a restart only the seqs tell the order, so it must be the higher one.
+//
+// The writes of a stuck lane might not be sent for days, so they get their ids here.
 func (s *Session) takeTurn(w *Call) {
-	for p := s.calls.lists[active].last; p != nil && len(s.unsent) > 0; p = p.hooks[byState].prev {
-		if p.unstamped() && p.position.before(w.position) {
-			w.yieldTo(p)
-			s.calls.putOnBench(w)
+	calls := &s.calls.lists[active]
+	waitFor := func(p *Call) {
+		w.yieldTo(p)
+		s.calls.putOnBench(w)
+	}
+	isDue := func(p *Call) bool { return p.unstamped() && p.position.before(w.position) }
+	for p := calls.last; p != nil && len(s.unsent) > 0; p = p.hooks[byState].prev {
+		if isDue(p) && !p.lane.stuck {
+			waitFor(p)
 			return
+		}
+	}
+	var saving *Call
+	for p := calls.first; p != nil && len(s.unsent) > 0; p = calls.next(p) {
+		switch {
+		case !isDue(p):
+		case saving != nil: // If that fails, p may have to end with it as not sent.
+			waitFor(saving)
+			return
+		case !s.stamper.fresh(s.now):
+			s.stalled.add(w, 0)
+			s.refreshNow()
+			return
+		case !s.stamp(p):
+			s.detach(p)
+		}
+		if p.saving {
+			saving = p
 		}
 	}
 	s.end(w, nil, nil)
 	s.forget(w, false)
+}
+
+// wakeTurns has those that wait for w look again.
+func (s *Session) wakeTurns(w *Call) {
+	for _, later := range slices.Clone(w.yielding) {
+		if later.Kind == Turn {
+			s.sendAt(later, s.now)
+		}
+	}
 }

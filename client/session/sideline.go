@@ -51,6 +51,7 @@ func (s *Session) sideline(w *Call) {
 		w.lane.stuck = true
 		for p := w.lane.last; p != nil; p = p.earlier {
 			s.calls.putOnBench(p)
+			s.wakeTurns(p)
 			for _, later := range p.yielding {
 				s.sideline(later)
 			}

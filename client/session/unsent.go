@@ -95,6 +95,7 @@ func (s *Session) stamp(w *Call) bool {
 func (s *Session) Saved(now time.Duration, w *Call, err error) {
 	s.begin(now)
 	w.saving = false
+	s.wakeTurns(w)
 	switch {
 	case w.state == unlisted:
 	case err == nil:

@@ -93,6 +93,8 @@ var reissueCases = []testCase{
 	{"plain-order-across-shards", time.Hour, plainWritesInOrder},
 	{"plain-time-reaches-async", 15 * time.Minute, timeReaches("write", "write_async")},
 	{"async-time-reaches-plain", 15 * time.Minute, timeReaches("write_async", "write")},
+	{"id-beside-a-stuck-shard", time.Hour, idBesideAStuckShard},
+	{"parts-id-ahead-of-an-async-id", time.Hour, idAheadOfAnAsyncID},
 	{"damaged-lineage", time.Hour, damagedLineage},
 	{"stuck-write-beside-a-silent-node", time.Hour, stuckWriteShunsASilentNode("write")},
 	{"stuck-batch-beside-a-silent-node", time.Hour, stuckWriteShunsASilentNode("write_async")},

@@ -1,6 +1,7 @@
 package conformance
 
 import (
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -8,6 +9,12 @@ import (
 
 	"github.com/parcelwise/waybill/api"
 )
+
+func noMajority(item) *api.Answer {
+	refusal := api.Refusal(api.Cause_NO_OWNER, "it has no majority")
+	refusal.Stuck = true
+	return refusal
+}
 
 // stuckWriteShunsASilentNode has every node call a shard stuck. The client must try another, but not one that would keep all its calls waiting.
 func stuckWriteShunsASilentNode(verb string) func(*testing.T, *rig) {
@@ -20,11 +27,7 @@ func stuckWriteShunsASilentNode(verb string) func(*testing.T, *rig) {
 		requireApplied(t, d.beginAny(verb, keyBeside(parcel), "first")(), collected(1)...)
 		missed := dark.missed.Load()
 
-		held := holdBack(t, r, func(item) *api.Answer {
-			refusal := api.Refusal(api.Cause_NO_OWNER, "it has no majority")
-			refusal.Stuck = true
-			return refusal
-		})
+		held := holdBack(t, r, noMajority)
 		write := d.beginAny(verb, parcel, "stuck")
 		held.awaitRefusals(5)
 		require.Eventually(t, func() bool { return ways["n2"].calls.Load() > 0 && ways["n3"].calls.Load() > 0 }, patience, time.Millisecond)
@@ -32,4 +35,48 @@ func stuckWriteShunsASilentNode(verb string) func(*testing.T, *rig) {
 		held.mended.Store(true)
 		requireApplied(t, write(), collected(1)...)
 	}
+}
+
+// idBesideAStuckShard takes an id for a sound shard, while an asynchronous write to a stuck one has none.
+func idBesideAStuckShard(t *testing.T, r *rig) {
+	d, held, sound := r.start(nil), holdBack(t, r, noMajority), keyBeside(parcel)
+	d.writeAsync(parcel, collect("first")...)
+	held.awaitRefusals(2)
+	second := d.beginAny("write_async", parcel, "second")
+	id := d.do("new_id", object{"key": sound}).ID
+	requireApplied(t, d.do("retry", object{"id": id, "ops": collect("scanned")}), collected(1)...)
+	held.mended.Store(true)
+	requireApplied(t, second(), collected(2)...)
+}
+
+// idAheadOfAnAsyncID has an asynchronous write get its id after a later write with a part in its shard. The next program
+// retries both in the order of the calls, and gives the first up. That must not apply after the second.
+func idAheadOfAnAsyncID(t *testing.T, r *rig) {
+	d, held := r.start(nil), holdBack(t, r, noMajority)
+	d.writeAsync(parcel, collect("first")...)
+	held.awaitRefusals(2)
+	second := d.beginAny("write_async", parcel, "second")
+	id := d.do("new_id", object{"key": keyBeside(parcel)}).ID
+
+	var firstSeq atomic.Uint64
+	var secondLeft atomic.Bool
+	r.network.decideFates(func(i item) fate {
+		if firstSeq.CompareAndSwap(0, i.Seq); !i.isWrite() || i.Seq == firstSeq.Load() {
+			return fate{}
+		}
+		secondLeft.Store(true)
+		return fate{refusal: notNow(i)}
+	})
+	require.Eventually(t, secondLeft.Load, patience, time.Millisecond)
+	d.do("close", object{})
+	unknown := second()
+	require.Equal(t, "UNKNOWN", unknown.Outcome)
+
+	next := r.start(nil)
+	require.Equal(t, "UNKNOWN", next.begin("retry", object{"id": unknown.ID, "ops": collect("second"), "timeout_ms": 500})().Outcome)
+	part := object{"key": parcel, "ops": collect("loaded")}
+	r.network.decideFates(func(i item) fate { return fate{lost: i.isWrite() && i.Key == parcel} })
+	requireApplied(t, next.do("retry", object{"id": id, "ops": collect("loaded"), "with": []object{part}}), collected(1)...)
+	r.network.decideFates(nil)
+	require.Equal(t, "NOT_APPLIED", next.do("retry", object{"id": unknown.ID, "ops": collect("second")}).Outcome)
 }

@@ -461,6 +461,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [new-clients-keep-to-a-retired-cluster](new-clients-keep-to-a-retired-cluster.md)
 - [new-disk-ready-while-shard-is-ownerless](new-disk-ready-while-shard-is-ownerless.md)
 - [new-entry-takes-an-old-age](new-entry-takes-an-old-age.md)
+- [new-id-waits-for-a-dead-shard](new-id-waits-for-a-dead-shard.md)
 - [new-record-waits-for-old-outage](new-record-waits-for-old-outage.md)
 - [new-voter-has-no-statement](new-voter-has-no-statement.md)
 - [newest-zero-gives-oldest](newest-zero-gives-oldest.md)

@@ -56,7 +56,7 @@ class _Promise(Put):
         self.pool = pool
         self.places = 1 + write.size // _PLACE_BYTES
         self.state: Save | None = None
-        self.ticket, self.future = Ticket(write.key, write.part_keys, lacks_id=True), _Future()
+        self.ticket, self.future = Ticket(write.key, write.part_keys), _Future()
         self.future.set_running_or_notify_cancel()  # A write can't be cancelled by its future.
 
     def end(self) -> None:
@@ -110,8 +110,7 @@ class Batcher(Dispatcher[_Promise]):
         self._take_puts(machine)
         out = machine.step(self._now)
         for save in out.saves:
-            put = self._unsettled[save.number]
-            put.state, put.ticket.lacks_id = save, not save.has_id()
+            self._unsettled[save.number].state = save
         for call in out.calls:
             if call.kind in ("claim", "read"):  # Each claim wins, and the record has nothing to tell.
                 self._answer(machine, call, Reply(answers=[Answer("APPLIED")]))

@@ -25,8 +25,6 @@ class Ticket:
     key: str
     part_keys: tuple[str, ...] = ()
     number: int = 0
-    # It is that of a new write, which has no id yet.
-    lacks_id: bool = False
     # It is that of an asynchronous write which passes a full queue.
     passes: bool = False
     dropped: bool = False
@@ -48,8 +46,10 @@ class Place(Ticket):
     """That of a plain call."""
 
     is_new_write: bool = False
-    # It takes an id for a write that may have a part in any shard. After a restart only the seqs tell the order,
-    # so it waits for every earlier write that lacks an id.
+    # It is that of a new write, which has no id yet.
+    lacks_id: bool = False
+    # It takes an id for a write that may have a part in any shard. After a restart only the seqs tell the order
+    # of plain writes, so it waits for every earlier one that lacks an id.
     takes_id: bool = False
     stuck: bool = False
     # Held while its call runs. C releases it, so no signal's handler can keep that from happening.
@@ -124,7 +124,7 @@ class Turns:
             return
         shards = self._transport.learn_shards(deadline)
         own = place.shards(shards)
-        earlier = [t for t in batched if t.number < place.number and (own & t.shards(shards) or place.takes_id and t.lacks_id)]
+        earlier = [t for t in batched if t.number < place.number and own & t.shards(shards)]
 
         def all_ended() -> bool:
             """An invalid one may end before an earlier one that needs a new id."""

@@ -23,11 +23,15 @@ def new_tag() -> str:
     return secrets.token_hex(8)
 
 
+def _is_batched(id: WriteID) -> bool:
+    return id.client.rpartition("/")[2].startswith("~")
+
+
 @dataclass
 class _Doubt:
     """A write that ended as Unknown."""
 
-    # It only finds the shards.
+    # It finds the shards, and has the number of the first call.
     ticket: Ticket
     # A later write has gone ahead, although this one could not be cancelled.
     overtaken: bool = False
@@ -68,11 +72,12 @@ class Writer:
         def call(place: Place) -> Outcome:
             try:
                 self.turns.wait(place, deadline)
+                first_call = own.ticket if (own := self._doubts.get(id)) else place
                 for its_id, doubt in self._doubts.copy().items():
-                    if self._is_earlier(its_id, id) and self._could_cross(doubt, place, its_id.client == id.client, deadline):
+                    if self._is_earlier(its_id, doubt.ticket, id, first_call) and self._could_cross(doubt, place, its_id.client == id.client, deadline):
                         self._shut_out(its_id, doubt, place, self._patience(its_id, place, deadline))
             except Unavailable as error:
-                self._doubt(id, write)
+                self._doubt(id, place)
                 return Unknown(id, error.cause, error.reason)
             return self._send(id, write, place, deadline)
 
@@ -151,8 +156,10 @@ class Writer:
         is_ordered = same_identity and its.home(shards) == ticket.home(shards)
         return not is_ordered and not its.shards(shards).isdisjoint(ticket.shards(shards))
 
-    def _is_earlier(self, doubt: WriteID, id: WriteID) -> bool:
+    def _is_earlier(self, doubt: WriteID, its_call: Ticket, id: WriteID, call: Ticket) -> bool:
         """An id from the future was made before time stepped back."""
+        if _is_batched(doubt) != _is_batched(id):  # An asynchronous write may get its id after a later plain one.
+            return its_call.number < call.number
         ahead = self._transport.clock.far_ahead(doubt.seq)
         return doubt.seq < id.seq if ahead == self._transport.clock.far_ahead(id.seq) else ahead
 
@@ -172,7 +179,7 @@ class Writer:
     def _send(self, id: WriteID, write: Content, place: Place, deadline: float) -> Outcome:
         patience = self._patience(id, place, deadline)
         try:
-            if self._doubt(id, write).overtaken:
+            if self._doubt(id, place).overtaken:
                 outcome = settle.cancel(self._transport, id, patience, write)
             else:
                 outcome = settle.send(self._transport, id, write, patience)
@@ -183,8 +190,8 @@ class Writer:
                 self._doubts.pop(earlier, None)
         return outcome
 
-    def _doubt(self, id: WriteID, write: Content) -> _Doubt:
-        return self._doubts.setdefault(id, _Doubt(Ticket(id.key, write.part_keys)))
+    def _doubt(self, id: WriteID, place: Place) -> _Doubt:
+        return self._doubts.setdefault(id, _Doubt(Ticket(id.key, place.part_keys, place.number)))
 
     def _patience(self, id: WriteID, place: Place, deadline: float) -> Patience:
         """A write whose time is far off does not keep the turn until then, and one that is stuck or locked keeps only its shards'."""

@@ -114,7 +114,6 @@ export class AsyncWriter extends Dispatcher<AsyncPut> {
     for (const { number, size, state, result } of out.saves) {
       const put = this.#unsettled.get(number)!;
       put.state = state;
-      put.ticket.lacksID = !hasID(state);
       if (result) {
         this.#unsettled.delete(number);
         this.#writer.turns.endBatched(put.ticket);

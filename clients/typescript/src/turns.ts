@@ -16,7 +16,7 @@ export type Records = Pick<Content, "key" | "with">;
 export class Ticket {
   /** Its own comes first, and then those of its parts. */
   readonly keys: string[];
-  /** It is that of a new write, which has no id yet. */
+  /** It is that of a new plain write, which has no id yet. */
   lacksID = false;
   #hashes?: bigint[];
 
@@ -39,8 +39,8 @@ export class Ticket {
 }
 
 /**
- * An id may be for a write with a part in any shard. After a restart only the seqs tell the order,
- * so a call that takes one waits for every earlier write that lacks an id.
+ * An id may be for a write with a part in any shard. After a restart only the seqs tell the order
+ * of plain writes, so a call that takes one waits for every earlier one that lacks an id.
  */
 type Kind = "write" | "retry" | "id";
 
@@ -126,7 +126,6 @@ export class Turns {
 
   joinBatched(records: Records, outcome: Promise<unknown>): Ticket {
     const ticket = new Ticket(records, ++this.#last);
-    ticket.lacksID = true;
     this.#batched.set(ticket, outcome);
     return ticket;
   }
@@ -199,9 +198,8 @@ export class Turns {
   async #waitForBatched(call: Call): Promise<void> {
     const { ticket, stop } = call;
     const shards = await this.transport.learnShards(stop.signal);
-    const waitsFor = (other: Ticket): boolean => other.sharesShard(ticket, shards) || (call.kind === "id" && other.lacksID);
     // An invalid one may end before an earlier one that needs a new id.
-    const earlier = [...this.#batched].filter(([other]) => other.number < ticket.number && waitsFor(other));
+    const earlier = [...this.#batched].filter(([other]) => other.number < ticket.number && other.sharesShard(ticket, shards));
     const looks = setInterval(() => this.batches?.trouble && this.#markStuck(call), 1000);
     await until(Promise.all(earlier.map(([, outcome]) => outcome)), stop.signal);
     clearInterval(looks);

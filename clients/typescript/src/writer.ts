@@ -8,17 +8,20 @@ import { notSent, sealOf, type Outcome, type WriteID } from "./outcomes.js";
 import * as settle from "./settle.js";
 import { pause } from "./signals.js";
 import type { Patience, Transport } from "./transport.js";
-import { Ticket, Turns, type Place } from "./turns.js";
+import { Turns, type Place, type Ticket } from "./turns.js";
 
 const maxDoubts = 100_000;
 
 /** What an identity adds to the client's name. */
 export const newTag = () => randomBytes(8).toString("hex");
 
+const isBatched = (id: WriteID): boolean => /\/~[^/]*$/.test(id.client);
+const nameOf = (id: WriteID): string => JSON.stringify([id.client, id.seq, id.key]);
+
 /** A write that ended as UNKNOWN. */
 interface Doubt {
   id: WriteID;
-  /** It only finds the shards. */
+  /** It finds the shards, and has the number of the first call. */
   ticket: Ticket;
   /** A later write has gone ahead, although this one could not be cancelled. */
   overtaken: boolean;
@@ -71,14 +74,15 @@ export class Writer {
     return this.turns.join(write, "retry", signal, async (place) => {
       try {
         await place.wait();
+        const firstCall = this.#doubts.get(nameOf(id))?.ticket ?? place.ticket;
         for (const [name, doubt] of [...this.#doubts]) {
-          if (this.#isEarlier(doubt.id, id) && (await this.#couldCross(doubt, place.ticket, id.client, place.signal))) {
+          if (this.#isEarlier(doubt, id, firstCall) && (await this.#couldCross(doubt, place.ticket, id.client, place.signal))) {
             await this.#shutOut(name, doubt, place.ticket, this.#patience(doubt.id, place));
           }
         }
         return await this.#send(id, write, place);
       } catch (error) {
-        this.#doubt(id, write);
+        this.#doubt(id, place);
         return settle.unknown(id)(error as Error);
       }
     });
@@ -166,7 +170,10 @@ export class Writer {
   }
 
   /** An id from the future was made before time stepped back. */
-  #isEarlier(doubt: WriteID, id: WriteID): boolean {
+  #isEarlier({ id: doubt, ticket }: Doubt, id: WriteID, firstCall: Ticket): boolean {
+    if (isBatched(doubt) !== isBatched(id)) { // An asynchronous write may get its id after a later plain one.
+      return ticket.number < firstCall.number;
+    }
     const { clock } = this.#transport;
     const ahead = clock.farAhead(BigInt(doubt.seq));
     return ahead === clock.farAhead(BigInt(id.seq)) ? BigInt(doubt.seq) < BigInt(id.seq) : ahead;
@@ -191,7 +198,7 @@ export class Writer {
 
   async #send(id: WriteID, write: Content, place: Place): Promise<Outcome> {
     const patience = this.#patience(id, place);
-    const outcome = await (this.#doubt(id, write).overtaken
+    const outcome = await (this.#doubt(id, place).overtaken
       ? settle.cancel(this.#transport, id, patience, write)
       : settle.send(this.#transport, id, write, patience));
     for (const [name, { id: earlier }] of this.#doubts) {
@@ -202,9 +209,9 @@ export class Writer {
     return outcome;
   }
 
-  #doubt(id: WriteID, write: Content): Doubt {
-    const name = JSON.stringify([id.client, id.seq, id.key]);
-    const doubt = this.#doubts.get(name) ?? { id: { ...id }, ticket: new Ticket(write, 0), overtaken: false };
+  #doubt(id: WriteID, { ticket }: Place): Doubt {
+    const name = nameOf(id);
+    const doubt = this.#doubts.get(name) ?? { id: { ...id }, ticket, overtaken: false };
     this.#doubts.set(name, doubt);
     return doubt;
   }

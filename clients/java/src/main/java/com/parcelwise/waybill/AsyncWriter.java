@@ -102,7 +102,6 @@ final class AsyncWriter extends Dispatcher<AsyncWriter.Put> {
         for (Queued save : out.saves) {
             Put put = unsettled.get(save.number);
             put.state = save;
-            put.ticket.lacksId = !save.hasId();
             if (save.result != null) {
                 settled.add(unsettled.remove(save.number));
             }

@@ -27,8 +27,8 @@ final class Turns {
     private long last;
 
     /**
-     * An id may be for a write with a part in any shard. After a restart only the seqs tell the order,
-     * so a call that takes one waits for every earlier write that lacks an id.
+     * An id may be for a write with a part in any shard. After a restart only the seqs tell the order
+     * of plain writes, so a call that takes one waits for every earlier one that lacks an id.
      */
     enum Kind { WRITE, RETRY, ID }
 
@@ -38,7 +38,7 @@ final class Turns {
         /** Its own comes first, and then those of its parts. */
         final List<String> keys;
         long number;
-        /** It is that of a new write, which has no id yet. */
+        /** It is that of a new plain write, which has no id yet. */
         volatile boolean lacksId;
 
         Ticket(String key, List<String> partKeys) {
@@ -85,7 +85,6 @@ final class Turns {
     boolean joinBatched(Ticket ticket, Monitor.Condition offer) {
         synchronized (monitor) {
             ticket.number = ++last;
-            ticket.lacksId = true;
             return offer.holds() && batched.add(ticket);
         }
     }
@@ -229,7 +228,7 @@ final class Turns {
             List<Long> own = shards(shards);
             for (int i = all.size() - 1; i >= 0; i--) {
                 Ticket other = all.get(i);
-                if (other.number < number && (kind == Kind.ID && other.lacksId || !Collections.disjoint(own, other.shards(shards)))) {
+                if (other.number < number && !Collections.disjoint(own, other.shards(shards))) {
                     return other;
                 }
             }

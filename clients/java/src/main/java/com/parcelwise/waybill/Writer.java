@@ -30,14 +30,15 @@ final class Writer {
     private String identity;
     private long lastSeq;
 
-    /** A write that ended as UNKNOWN. As a ticket it only finds the shards. */
+    /** A write that ended as UNKNOWN. As a ticket it finds the shards, and has the number of the first call. */
     private static final class Doubt extends Ticket {
         final WriteId id;
         /** A later write has gone ahead, although this one could not be cancelled. */
         volatile boolean overtaken;
 
-        Doubt(WriteId id, Write write) {
+        Doubt(WriteId id, Write write, Place place) {
             super(id.key, write.partKeys);
+            number = place.number;
             this.id = id;
         }
     }
@@ -80,13 +81,14 @@ final class Writer {
         try (Place place = turns.join(id.key, write.partKeys, Kind.RETRY)) {
             try {
                 place.await(deadline);
+                Ticket own = doubts.get(id), firstCall = own != null ? own : place;
                 for (Doubt doubt : doubts.values()) {
-                    if (isEarlier(doubt.id, id) && couldCross(doubt, place, id.client, deadline)) {
+                    if (isEarlier(doubt, id, firstCall) && couldCross(doubt, place, id.client, deadline)) {
                         shutOut(doubt, place, patience(doubt.id, place, deadline));
                     }
                 }
             } catch (Unavailable e) {
-                doubts.putIfAbsent(id, new Doubt(id, write));
+                doubts.putIfAbsent(id, new Doubt(id, write, place));
                 return Outcome.unknown(id, e);
             }
             return send(id, write, place, deadline);
@@ -195,9 +197,16 @@ final class Writer {
     }
 
     /** An id from the future was made before time stepped back. */
-    private boolean isEarlier(WriteId doubt, WriteId id) {
-        boolean ahead = transport.clock.farAhead(doubt.seq);
-        return ahead == transport.clock.farAhead(id.seq) ? doubt.seq < id.seq : ahead;
+    private boolean isEarlier(Doubt doubt, WriteId id, Ticket firstCall) {
+        if (isBatched(doubt.id) != isBatched(id)) { // An asynchronous write may get its id after a later plain one.
+            return doubt.number < firstCall.number;
+        }
+        boolean ahead = transport.clock.farAhead(doubt.id.seq);
+        return ahead == transport.clock.farAhead(id.seq) ? doubt.id.seq < id.seq : ahead;
+    }
+
+    private static boolean isBatched(WriteId id) {
+        return id.client.startsWith("~", id.client.lastIndexOf('/') + 1);
     }
 
     /** Settles a write for the sake of a later one, but never while the caller of an earlier call waits for it. */
@@ -218,7 +227,7 @@ final class Writer {
     }
 
     private Outcome send(WriteId id, Write write, Place place, long deadline) {
-        Doubt known = doubts.putIfAbsent(id, new Doubt(id, write));
+        Doubt known = doubts.putIfAbsent(id, new Doubt(id, write, place));
         boolean overtaken = known != null && known.overtaken;
         Patience patience = patience(id, place, deadline);
         try {
