@@ -37,7 +37,8 @@ func (c *Client) WriteAsync(ctx context.Context, key string, ops []Op, done func
 // Once the write has its id, save is called with it, and may block. No copy leaves until
 // save has returned nil. After a restart, give what has no answer to [Client.RetryAsync].
 //
-// If save fails, it must have kept nothing, and the write ends in ErrNotSent.
+// If save fails, it must have kept nothing, and the write ends in ErrNotSent. If ctx has ended
+// before that, the write is unknown: only a retry sends it, and a later write to its shards cancels it.
 func (c *Client) SaveAndWriteAsync(ctx context.Context, key string, ops []Op, save func(SavedWrite) error, done func(Receipt, error)) error {
 	return c.SaveAndWriteWithAsync(ctx, key, ops, nil, nil, save, done)
 }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"io"
 	"testing"
 	"time"
 
@@ -30,4 +31,21 @@ func TestAWriteWithPartsIsSavedWholeAndKeepsItsPlace(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, []string{"a"}, f.history(keyOn(0)))
 	})
+}
+
+func TestAWriteWhoseSaveFailsTooLateKeepsItsPlace(t *testing.T) {
+	for _, laterShards := range [][]uint32{{0}, {1}, {2, 0}} {
+		for _, pause := range []time.Duration{0, 2 * time.Second} {
+			onFake(t, func(t *testing.T, f *fakeCluster) {
+				c, load, ops := f.dial(Config{}), newFuture(), []Op{Append("log", "loaded")}
+				failSlowly := func(SavedWrite) error { time.Sleep(time.Second); return io.ErrShortWrite }
+				require.NoError(t, c.SaveAndWriteWithAsync(within(t, time.Second/2), truck, ops, []Part{With(bag, ops...)}, nil, failSlowly, load.finish))
+				unknown := load.saved(t)
+				time.Sleep(pause)
+				issueWith(t.Context(), c, "departed", laterShards...).applied(t)
+				require.ErrorIs(t, issueRetry(t.Context(), c, unknown).wait(t), ErrNotApplied)
+				require.NotContains(t, f.history(bag), "loaded")
+			})
+		}
+	}
 }

@@ -108,7 +108,7 @@ func (s *Session) takeOver(w, p *Call) {
 	s.forget(p, false)
 }
 
-// condense is for a write that was given up too long ago to be sent again. It becomes a cancel, which keeps
+// condense is for a write that was given up, and is not to be sent again. It becomes a cancel, which keeps
 // its place. A cancel also shuts out what is ahead of it in its lane, so neighbours become one.
 func (s *Session) condense(w *Call) {
 	w.Kind = Cancel

@@ -91,7 +91,8 @@ func (s *Session) stamp(w *Call) bool {
 	return !w.saving
 }
 
-// Saved follows w.Save. If that has failed, w ends, and has no id after all.
+// Saved follows w.Save. If that has failed, w ends, and has no id after all. But if w was given up meanwhile, its caller
+// has the id and may retry it. So it keeps its place, as a cancel: no copy of what was not saved may leave.
 func (s *Session) Saved(now time.Duration, w *Call, err error) {
 	s.begin(now)
 	w.saving = false
@@ -100,6 +101,9 @@ func (s *Session) Saved(now time.Duration, w *Call, err error) {
 	case w.state == unlisted:
 	case err == nil:
 		s.sendAt(w, s.now)
+	case w.ended:
+		s.sendAt(w, s.now)
+		s.condense(w)
 	default:
 		s.dropChain(w)
 		w.Write.Client, w.Write.Seq, w.Write.Lineage = "", 0, ""

@@ -313,6 +313,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [go-cannot-cancel-out-of-scope](go-cannot-cancel-out-of-scope.md)
 - [go-client-waits-for-its-own-seq](go-client-waits-for-its-own-seq.md)
 - [go-driver-hides-bugs](go-driver-hides-bugs.md)
+- [go-failed-save-loses-its-place](go-failed-save-loses-its-place.md)
 - [go-forgets-an-abandoned-part](go-forgets-an-abandoned-part.md)
 - [go-list-stays-on-refusing-node](go-list-stays-on-refusing-node.md)
 - [go-newest-zero-gives-one](go-newest-zero-gives-one.md)
