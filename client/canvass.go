@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"slices"
 	"strings"
@@ -23,6 +24,8 @@ const (
 	canvassed = 5
 	// canvassTime is how much later than the first the others may answer.
 	canvassTime = time.Second
+	// anotherCluster stands for a name that a gateway hides, and is that of no cluster.
+	anotherCluster = "another cluster"
 )
 
 // toCanvass returns the addresses to compare, which begin with first, or nil if there is no need. The caller holds the lock.
@@ -50,6 +53,9 @@ func (d *driver) canvass(ctx context.Context, first *session.Dial, took time.Dur
 			dial := &session.Dial{Addr: addr}
 			if c, err := d.dialer.connectWith(asking, dial, d.dialer.presentToken(), func() {}); err == nil {
 				c.Close()
+				if dial.Cluster == "" {
+					dial.Cluster = d.hiddenName(ctx, addr, first.Cluster)
+				}
 			}
 			names <- dial.Cluster
 		}()
@@ -69,6 +75,34 @@ func (d *driver) canvass(ctx context.Context, first *session.Dial, took time.Dur
 		return session.Obstacle{Err: fmt.Errorf("the addresses %v lead to more than one cluster", first.Compared)}
 	}
 	return ctx.Err()
+}
+
+// hiddenName is for an address whose gateway drops the cluster's name from answers. It returns the one that is meant, if
+// the node there tells its time to a request that names it. An upgrade would not do, as no node refuses that for its name.
+func (d *driver) hiddenName(ctx context.Context, addr, meant string) string {
+	ctx, cancel := context.WithTimeout(ctx, 2*dialTimeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+addr+"/v1/time", nil)
+	if err != nil {
+		return anotherCluster
+	}
+	request.Header.Set(api.ClusterHeader, meant)
+	if token := d.dialer.presentToken(); token != "" {
+		request.Header.Set("Authorization", "Bearer "+token)
+	}
+	transport := &http.Transport{
+		DisableKeepAlives: true,
+		DialContext:       func(context.Context, string, string) (net.Conn, error) { return d.config.Dialer(ctx, addr) },
+	}
+	response, err := transport.RoundTrip(request)
+	if err != nil {
+		return anotherCluster
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return anotherCluster
+	}
+	return meant
 }
 
 // aim names in a request for a page the cluster and the lineage that it is meant for. The result checks the response.

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/client/session"
 )
 
 // withStranger gives the first node's address to another cluster, which answers sooner than the client's own.
@@ -64,6 +65,26 @@ func TestANewClientSendsNothingWhileItsGatewaysLeadToTwoClusters(t *testing.T) {
 		require.Zero(t, f.count(writes))
 		f.with(func() { f.nodes[0].health, f.nodes[1].health, f.nodes[2].health = killed, healthy, healthy })
 		write.applied(t)
+	})
+}
+
+func TestANewClientAsksNamelessGatewaysAboutAStranger(t *testing.T) {
+	inBothStyles(t, func(t *testing.T, f *fakeCluster, config Config) {
+		config = withStranger(f, config, "gateway-")
+		f.with(func() { f.nodes[1].nameless, f.nodes[2].nameless = true, true })
+		var c *Client
+		for range 60 {
+			var err error
+			c, err = New(config)
+			require.NoError(t, err)
+			defer c.Close()
+			require.NoError(t, c.Connect(within(t, time.Minute)))
+			require.NotEqual(t, "theirs", clusterOf(c))
+		}
+		named := &session.Dial{Cluster: "theirs", Compared: config.Addrs}
+		require.ErrorContains(t, c.driver.canvass(t.Context(), named, 0), "more than one cluster")
+		named.Cluster = f.nodes[1].cluster
+		require.NoError(t, c.driver.canvass(t.Context(), named, 0), "the gateways must bear out their own cluster's name")
 	})
 }
 

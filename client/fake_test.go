@@ -77,6 +77,8 @@ type fakeNode struct {
 	// lineage is told in the upgrade. listsNothing is for a node whose map has none of the fake's addresses.
 	lineage      string
 	listsNothing bool
+	// nameless is for a node whose gateway drops the cluster's name from answers.
+	nameless bool
 
 	id     int
 	addr   string
@@ -238,12 +240,12 @@ func (f *fakeCluster) accept(n *fakeNode, conn net.Conn) {
 
 func (f *fakeCluster) upgrade(n *fakeNode, conn net.Conn, reader *bufio.Reader) bool {
 	r, err := http.ReadRequest(reader)
-	if err != nil || r.URL.Path != api.StreamPath || r.Header.Get("Upgrade") != api.StreamProtocol {
+	if err != nil || r.URL.Path != "/v1/time" && (r.URL.Path != api.StreamPath || r.Header.Get("Upgrade") != api.StreamProtocol) {
 		return false
 	}
 	f.mu.Lock()
 	health, token, handshake, cluster := n.health, cmp.Or(n.token, f.token), n.handshake, n.cluster
-	lineage, listsNothing := n.lineage, n.listsNothing
+	lineage, listsNothing, nameless := n.lineage, n.listsNothing, n.nameless
 	f.mu.Unlock()
 	time.Sleep(handshake)
 	for health == paused {
@@ -261,6 +263,17 @@ func (f *fakeCluster) upgrade(n *fakeNode, conn net.Conn, reader *bufio.Reader) 
 	if !strings.HasPrefix(lineage, r.Header.Get(api.LineageHeader)) {
 		io.WriteString(conn, "HTTP/1.1 503 Unavailable\r\n\r\n"+`{"outcome":"UNKNOWN","reason":"it lacks a recovery"}`)
 		return false
+	}
+	if r.URL.Path == "/v1/time" {
+		status := "200 OK"
+		if r.Header.Get(api.ClusterHeader) != cluster {
+			status = "503 Unavailable"
+		}
+		io.WriteString(conn, "HTTP/1.1 "+status+"\r\n\r\n")
+		return false
+	}
+	if nameless {
+		cluster = ""
 	}
 	listed := api.ListedHeader + ": true\r\n"
 	for addr := range strings.SplitSeq(r.Header.Get(api.AddressesHeader), ",") {

@@ -27,6 +27,7 @@ var strangerCases = []testCase{
 	{"stranger-at-a-gateways-address", time.Hour, strangerAtAGatewaysAddress},
 	{"stranger-after-a-login-page", time.Hour, strangerAfterALoginPage},
 	{"stranger-beside-a-nameless-gateway", time.Hour, strangerBesideANamelessGateway},
+	{"stranger-against-nameless-gateways", time.Hour, strangerAgainstNamelessGateways},
 	{"first-addresses-are-down", time.Hour, firstAddressesAreDown},
 	{"old-machines", time.Hour, oldMachines},
 }
@@ -204,6 +205,38 @@ func strangerBesideANamelessGateway(t *testing.T, r *rig) {
 	require.False(t, addresses.strayed.Load())
 	requireApplied(t, d.waitAsync(1), collected(2)...)
 	r.requireStored(parcel, "first", "second")
+}
+
+// Two gateways hide the name of the rig's cluster, and a stranger gives its own. Later the third address leads to the rig's too.
+func strangerAgainstNamelessGateways(t *testing.T, r *rig) {
+	addresses := newPlainAddresses(t, r)
+	// The case is about a client that both clusters answer, whether or not its request names one.
+	answered := map[bool]*atomic.Bool{false: {}, true: {}}
+	way := func(w http.ResponseWriter, request *http.Request) bool {
+		oursHas := answered[request.Header.Get(api.ClusterHeader) != ""]
+		if "http://"+request.Host == addresses.urls[0] {
+			for end := time.Now().Add(5 * time.Second); !oursHas.Load() && time.Now().Before(end); {
+				time.Sleep(time.Millisecond)
+			}
+			return false
+		}
+		r.network.serve(namelessWriter{w}, request.WithContext(context.WithValue(request.Context(), beganIn{}, int64(0))), r.cluster.Nodes()[0])
+		oursHas.Store(true)
+		return true
+	}
+	addresses.intercept.Store(&way)
+	d := r.start(object{"nodes": addresses.urls, "ca": "", "timeout_ms": 2000})
+	for began, reason := time.Now(), ""; !strings.Contains(reason, "more than one cluster"); {
+		require.Less(t, time.Since(began), patience, reason)
+		refused := d.write(parcel, collect("disputed")...)
+		require.Equal(t, "NOT_SENT", refused.Cause)
+		reason = refused.Reason
+	}
+	require.False(t, addresses.strayed.Load())
+
+	addresses.mended.Store(true)
+	requireApplied(t, d.beginAny("write_async", parcel, "agreed")(), collected(1)...)
+	r.requireStored(parcel, "agreed")
 }
 
 // A new client compares five of its addresses at a time. Here the five that it tries first never answer.

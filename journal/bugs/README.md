@@ -456,6 +456,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [moved-shard-comes-back](moved-shard-comes-back.md)
 - [moving-load-overtakes-a-quick-consumer](moving-load-overtakes-a-quick-consumer.md)
 - [named-link-hides-backups](named-link-hides-backups.md)
+- [nameless-gateways-lose-the-canvass](nameless-gateways-lose-the-canvass.md)
 - [narrow-token-cannot-follow-to-a-sink](narrow-token-cannot-follow-to-a-sink.md)
 - [narrow-token-hides-a-dead-consumer](narrow-token-hides-a-dead-consumer.md)
 - [new-client-asks-only-five-addresses](new-client-asks-only-five-addresses.md)

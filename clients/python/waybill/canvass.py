@@ -13,6 +13,8 @@ from .monitor import Monitor
 
 # So many addresses are compared at a time. The others may answer so many seconds later than the first.
 _CANVASSED, _PATIENCE = 5, 1.0
+# It stands for the hidden name of a node that has refused the one that was meant.
+ANOTHER = "another cluster"
 
 
 @dataclass(frozen=True)
@@ -34,13 +36,15 @@ class _Round:
 
 
 class Canvass:
-    def __init__(self, count: int, ask: Callable[[int, str], Optional[Answer]]):
+    def __init__(self, count: int, ask: Callable[[int, str, str], Optional[Answer]]):
         self._total, self._count, self._ask = count, min(count, _CANVASSED), ask
         # The addresses of the latest round. Each round begins where the last ended, since all of those may be down.
         self.addresses: list[int] = []
         self.monitor = Monitor()
         self._round: Optional[_Round] = None
         self._disputed = False
+        # The cluster that the next round names to the same addresses, since some of them have hidden their own.
+        self._meant = ""
         # The addresses whose gateways hide the name. Any other must be compared before it is used.
         self._nameless: set[int] = set()
 
@@ -63,10 +67,10 @@ class Canvass:
             return self._judge(address, answers)
 
     def _begin(self, token: str) -> _Round:
-        begun = _Round(uptime(), [])
+        begun, meant, self._meant = _Round(uptime(), []), self._meant, ""
 
         def ask(address: int) -> None:
-            answer = self._ask(address, token)
+            answer = self._ask(address, token, meant)
             with self.monitor:
                 begun.ended += 1
                 if answer:
@@ -74,8 +78,9 @@ class Canvass:
                     begun.ends = min(begun.ends, 2 * uptime() - begun.began + _PATIENCE)
                 self.monitor.notify_all()
 
-        first = self.addresses[-1] + 1 if self.addresses else 0
-        self.addresses = [(first + i) % self._total for i in range(self._count)]
+        if not meant:
+            first = self.addresses[-1] + 1 if self.addresses else 0
+            self.addresses = [(first + i) % self._total for i in range(self._count)]
         for address in self.addresses:
             try:
                 threading.Thread(target=ask, args=(address,), name="waybill canvass", daemon=True).start()
@@ -88,10 +93,13 @@ class Canvass:
             if answer.listed:
                 return answer.cluster
         names = [a.cluster for a in answers if a.cluster]
-        opposed = len(set(names)) > 1
+        opposed = len(set(names)) > 1 or ANOTHER in names
         self._disputed |= opposed
+        if not opposed and 0 < len(names) < len(answers):
+            self._meant = names[0]
+            raise ConnectionError("some addresses hide their cluster's name, and must be asked again")
         # Once two clusters have answered, the silence of one of them is not enough.
-        if opposed or self._disputed and 2 * len(names) <= self._count:
+        if opposed or self._disputed and 2 * len(answers) <= self._count:
             raise ConnectionError("the addresses lead to more than one cluster")
         if names:
             return names[0]

@@ -14,7 +14,7 @@ import threading
 from typing import Callable, Iterable, cast
 from urllib.parse import urlsplit
 
-from .canvass import Answer, Canvass
+from .canvass import ANOTHER, Answer, Canvass
 from .channel import Channel
 from .clock import uptime
 from .compass import Compass
@@ -74,7 +74,7 @@ class Link:
         self._is_new = not self._tls and len(self._nodes) > 1
 
     def exchange(
-        self, visit: int, path: str, token: str, data: bytes, deadline: float, wait: float, own: list[socket.socket] | None = None
+        self, visit: int, path: str, token: str, data: bytes, deadline: float, wait: float, own: list[socket.socket] | None = None, meant: str = ""
     ) -> tuple[http.client.HTTPResponse, bytes]:
         """Sends a request, which the node may hold for wait seconds, and reads its answer. A caller may keep its own connection."""
 
@@ -88,7 +88,7 @@ class Link:
             with self._lock:
                 self._cluster = self._cluster or cluster
                 self._is_new = not self._cluster
-        names = {"Waybill-Cluster": self._cluster, "Waybill-Lineage": (named := self._lineage)}
+        names = {"Waybill-Cluster": meant or self._cluster, "Waybill-Lineage": (named := self._lineage)}
         if canvasses := self._is_new and own is not None:
             names["Waybill-Addresses"] = ",".join(_ascii(self._nodes[i].netloc) for i in self._canvass.addresses)
         node, began, large, reusable = self._nodes[visit % len(self._nodes)], uptime(), len(data) > _LARGE, False
@@ -259,13 +259,17 @@ class Link:
             for sock in own:
                 sock.close()
 
-    def _ask_cluster(self, address: int, token: str) -> Answer | None:
+    def _ask_cluster(self, address: int, token: str, meant: str) -> Answer | None:
         own = list[socket.socket]()
         try:
-            head, body = self.exchange(address, "/v1/time", token, b"", uptime() + _SILENCE, 0, own)
+            head, body = self.exchange(address, "/v1/time", token, b"", uptime() + _SILENCE, 0, own, meant)
             if cluster := _name(head, "Waybill-Cluster"):
                 return Answer(address, cluster, bool(head.getheader("Waybill-Listed")))
-            return Answer(address) if head.status < 500 and Response(head.status, json.loads(body)).is_from_node("/v1/time") else None
+            if not (response := Response(head.status, json.loads(body))).is_from_node("/v1/time"):
+                return None
+            if meant and response.cause == "NOT_SERVING":
+                return Answer(address, ANOTHER)
+            return Answer(address, meant) if head.status < 500 else None
         except (OSError, ValueError, RecursionError, http.client.HTTPException):
             return None
         finally:

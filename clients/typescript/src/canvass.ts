@@ -7,6 +7,8 @@ import { until } from "./signals.js";
 const canvassed = 5;
 /** The others may answer so many milliseconds later than the first. */
 const patience = 1000;
+/** It stands for the hidden name of a node that has refused the one that was meant. */
+export const another = "another cluster";
 
 /** That of a node. Anything else, such as a network's login page, is silence. */
 export interface Answer {
@@ -16,7 +18,7 @@ export interface Answer {
   listed: boolean;
 }
 
-type Ask = (address: number, token: string, ends: AbortSignal) => Promise<Answer | undefined>;
+type Ask = (address: number, token: string, meant: string, ends: AbortSignal) => Promise<Answer | undefined>;
 
 export class Canvass {
   /** Those of the latest round. Each round begins where the last ended, since all of those may be down. */
@@ -29,6 +31,8 @@ export class Canvass {
   #round?: Promise<Answer[]>;
   #ends = new AbortController();
   #disputed = false;
+  /** The cluster that the next round names to the same addresses, since some of them have hidden their own. */
+  #meant = "";
 
   constructor(count: number, ask: Ask) {
     [this.#total, this.#count, this.#ask] = [count, Math.min(count, canvassed), ask];
@@ -57,10 +61,12 @@ export class Canvass {
   async #begin(token: string): Promise<Answer[]> {
     const [began, ends] = [performance.now(), (this.#ends = new AbortController())];
     let timer: NodeJS.Timeout | undefined;
-    const first = (this.addresses.at(-1) ?? -1) + 1;
+    const meant = this.#meant;
+    this.#meant = "";
+    const first = meant ? this.addresses[0] : (this.addresses.at(-1) ?? -1) + 1;
     this.addresses = Array.from({ length: this.#count }, (_, i) => (first + i) % this.#total);
     const answers = await Promise.all(this.addresses.map(async (address) => {
-      const answer = await this.#ask(address, token, ends.signal);
+      const answer = await this.#ask(address, token, meant, ends.signal);
       if (answer?.listed) {
         ends.abort();
       } else if (answer) {
@@ -78,10 +84,14 @@ export class Canvass {
       return listed.cluster;
     }
     const names = answers.map((answer) => answer.cluster).filter(Boolean);
-    const opposed = new Set(names).size > 1;
+    const opposed = new Set(names).size > 1 || names.includes(another);
     this.#disputed ||= opposed;
+    if (!opposed && names.length > 0 && names.length < answers.length) {
+      this.#meant = names[0];
+      throw new Error("some addresses hide their cluster's name, and must be asked again");
+    }
     // Once two clusters have answered, the silence of one of them is not enough.
-    if (opposed || (this.#disputed && 2 * names.length <= this.#count)) {
+    if (opposed || (this.#disputed && 2 * answers.length <= this.#count)) {
       throw new Error("the addresses lead to more than one cluster");
     }
     if (names.length > 0) {

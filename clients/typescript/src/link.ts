@@ -6,7 +6,7 @@ import https from "node:https";
 import type { Socket } from "node:net";
 import type { SecureContextOptions } from "node:tls";
 
-import { type Answer, Canvass } from "./canvass.js";
+import { another, type Answer, Canvass } from "./canvass.js";
 import { Compass } from "./compass.js";
 import { accepts, findLight, late } from "./dark.js";
 import { newLookup } from "./names.js";
@@ -24,6 +24,13 @@ const wary = 60_000;
 // A distance is the least of so many round trips, each of which may take so long.
 const probes = 4;
 const probeTime = 3000;
+
+interface Probe {
+  visit: number;
+  agent: http.Agent;
+  /** The cluster to name, while the client has none. */
+  meant?: string;
+}
 
 export class Link {
   /** It rises whenever the connections are dropped. Modulo their number, it is the address in use. */
@@ -77,7 +84,7 @@ export class Link {
   }
 
   /** Sends a request, which the node may hold for `wait` milliseconds, and reads its answer. A probe has a way of its own. */
-  async exchange(path: string, token: string, data: Buffer | undefined, signal: AbortSignal, wait: number, probe?: { visit: number; agent: http.Agent }) {
+  async exchange(path: string, token: string, data: Buffer | undefined, signal: AbortSignal, wait: number, probe?: Probe) {
     const { visit, agent } = probe ?? { visit: this.visit, agent: this.#agent };
     if (this.#canvass && !probe) {
       const cluster = this.#cluster || (await this.#canvass.cluster(visit % this.#nodes.length, token, signal));
@@ -85,13 +92,13 @@ export class Link {
       this.#canvass = this.#cluster ? undefined : this.#canvass;
     }
     const canvass = probe && this.#canvass;
-    const [tag, named] = [randomUUID(), this.#lineage];
+    const [tag, named, meant] = [randomUUID(), this.#lineage, probe?.meant || this.#cluster];
     const headers = {
       "Waybill-Request": tag,
       ...(this.#singleUse && !probe && { Connection: "close" }),
       ...(data && { "Content-Type": "application/json", "Content-Length": data.length }),
       ...(token && { Authorization: `Bearer ${token}` }),
-      ...(this.#cluster && { "Waybill-Cluster": this.#cluster }),
+      ...(meant && { "Waybill-Cluster": meant }),
       ...(named && { "Waybill-Lineage": named }),
       ...(canvass && { "Waybill-Addresses": canvass.addresses.map((i) => this.#nodes[i].host).join() }),
     };
@@ -305,15 +312,17 @@ export class Link {
     }
   }
 
-  async #askCluster(address: number, token: string, ends: AbortSignal): Promise<Answer | undefined> {
-    const probe = { visit: address, agent: this.#newAgent() };
+  async #askCluster(address: number, token: string, meant: string, ends: AbortSignal): Promise<Answer | undefined> {
+    const probe = { visit: address, agent: this.#newAgent(), meant };
     try {
       const { head, body } = await this.exchange("/v1/time", token, undefined, ends, 0, probe);
       const [cluster, status] = [nameIn(head, "waybill-cluster"), head.statusCode ?? 0];
       if (cluster) {
         return { address, cluster, listed: "waybill-listed" in head.headers };
       }
-      return status < 500 && isFromNode("/v1/time", { status, body: JSON.parse(body) }) ? { address, cluster, listed: false } : undefined;
+      const response = { status, body: JSON.parse(body) };
+      const refuses = meant !== "" && response.body.cause === "NOT_SERVING";
+      return (refuses || status < 500) && isFromNode("/v1/time", response) ? { address, cluster: refuses ? another : meant, listed: false } : undefined;
     } catch {
       return undefined;
     } finally {

@@ -19,6 +19,8 @@ final class Canvass {
     private static final int CANVASSED = 5;
     /** The first answer may take so many milliseconds, and the others may come so much later. */
     private static final int SILENCE = 10_000, PATIENCE = 1000;
+    /** It stands for the hidden name of a node that has refused the one that was meant. */
+    private static final String ANOTHER = "another cluster";
 
     /** Each round asks the first of these and moves them to the end, since all of them may be down. */
     private final List<URI> waiting;
@@ -26,6 +28,8 @@ final class Canvass {
     private final Monitor monitor;
     private Task<List<Answer>> round;
     private boolean disputed;
+    /** The cluster that the next round names to the same addresses, since some of them have hidden their own. */
+    private String toName = "";
     /** The addresses whose gateways hide the name. Any other must be compared before it is used. */
     private final Set<URI> nameless = Collections.synchronizedSet(new HashSet<>());
 
@@ -36,13 +40,21 @@ final class Canvass {
         final String cluster;
         final boolean listed;
 
-        Answer(URI address, Reply reply) throws IOException {
+        Answer(URI address, Reply reply, String meant) throws IOException {
             this.address = address;
-            cluster = reply.name("waybill-cluster");
+            String named = reply.name("waybill-cluster");
+            cluster = named.isEmpty() ? hiddenName(Response.from("/v1/time", new byte[0], reply), meant) : named;
             listed = reply.headers.containsKey("waybill-listed");
-            if (cluster.isEmpty() && Response.from("/v1/time", new byte[0], reply).status >= 500) {
+        }
+
+        private static String hiddenName(Response response, String meant) throws IOException {
+            if (!meant.isEmpty() && response.cause.equals("NOT_SERVING")) {
+                return ANOTHER;
+            }
+            if (response.status >= 500) {
                 throw new IOException("the node does not serve");
             }
+            return meant;
         }
     }
 
@@ -66,19 +78,22 @@ final class Canvass {
 
     private synchronized Task<List<Answer>> join(String token) {
         if (round == null) {
+            String meant = toName;
+            toName = "";
+            Collections.rotate(waiting, meant.isEmpty() ? 0 : count);
             List<URI> nodes = new ArrayList<>(waiting.subList(0, count));
             Collections.rotate(waiting, -count);
-            round = new Task<>(monitor, () -> askAll(nodes, token));
+            round = new Task<>(monitor, () -> askAll(nodes, token, meant));
         }
         return round;
     }
 
-    private List<Answer> askAll(List<URI> nodes, String token) {
+    private List<Answer> askAll(List<URI> nodes, String token, String meant) {
         StringBuilder addresses = new StringBuilder();
         for (URI node : nodes) {
             addresses.append(addresses.length() == 0 ? "" : ",").append(node.getRawAuthority());
         }
-        String header = Connection.header("Waybill-Addresses", addresses.toString());
+        String header = Connection.header("Waybill-Addresses", addresses.toString()) + Connection.header("Waybill-Cluster", meant);
         long began = Moment.uptime();
         List<Connection> connections = new ArrayList<>();
         List<Task<Answer>> tasks = new ArrayList<>();
@@ -87,7 +102,7 @@ final class Canvass {
             connections.add(connection);
             tasks.add(new Task<>(monitor, () -> {
                 connection.send("/v1/time", token, header, Writer.newTag(), new byte[0], () -> { });
-                return new Answer(node, connection.receive(() -> { }));
+                return new Answer(node, connection.receive(() -> { }), meant);
             }));
         }
         monitor.await(() -> isComplete(tasks) || !replies(tasks).isEmpty(), began + SILENCE);
@@ -143,10 +158,14 @@ final class Canvass {
             names.add(reply.cluster);
         }
         names.removeAll(Collections.singleton(""));
-        boolean opposed = !names.isEmpty() && Collections.frequency(names, names.get(0)) < names.size();
+        boolean opposed = names.contains(ANOTHER) || !names.isEmpty() && Collections.frequency(names, names.get(0)) < names.size();
         disputed |= opposed;
+        if (!opposed && !names.isEmpty() && names.size() < asked.result.size()) {
+            toName = names.get(0);
+            throw new IOException("some addresses hide their cluster's name, and must be asked again");
+        }
         // Once two clusters have answered, the silence of one of them is not enough.
-        if (opposed || disputed && 2 * names.size() <= count) {
+        if (opposed || disputed && 2 * asked.result.size() <= count) {
             throw new IOException("the addresses lead to more than one cluster");
         }
         if (!names.isEmpty()) {
