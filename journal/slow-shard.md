@@ -38,5 +38,5 @@ TypeScript's `room` takes the write's key for this.
 - A caller that makes a write to the slow shard still waits for room, so a program with one producer stops there. Go's gets `ErrQueueFull`.
 - Plain writes in Java, Python and TypeScript keep their order across shards, as is promised. So they wait for a slow shard until it is stuck.
 - Reads of a slow shard take places in Go as before.
-- A batcher or an outbox gives ids to its oldest writes first. So the backlog of a shard that is slow, but settles a write in one call of three, still delays the others.
-- Two slow shards can fill both pools.
+- A batcher or an outbox gives ids to its oldest writes first. So the backlog of a shard that is slow, but settles a write in one call of three, [still delays the others](bugs/slow-shard-keeps-all-ids.md).
+- Several slow shards that fill the first pool together [keep the second closed](bugs/two-dead-shards-close-the-spare-queue.md).

@@ -18,6 +18,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [lost-nodes-started-on-fast-clocks](lost-nodes-started-on-fast-clocks.md)
 - [mending-sets-old-nodes-aside](mending-sets-old-nodes-aside.md)
 - [moving-load-overtakes-after-an-outage](moving-load-overtakes-after-an-outage.md)
+- [new-id-waits-for-a-plain-write](new-id-waits-for-a-plain-write.md)
 - [overload-loses-goodput](overload-loses-goodput.md)
 - [ownerless-shard-puts-off-deadlines](ownerless-shard-puts-off-deadlines.md)
 - [paced-median-is-late](paced-median-is-late.md)
@@ -34,6 +35,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [running-copy-stops-real-nodes](running-copy-stops-real-nodes.md)
 - [slow-heir-puts-off-deadlines](slow-heir-puts-off-deadlines.md)
 - [slow-link-puts-off-deadlines](slow-link-puts-off-deadlines.md)
+- [slow-shard-keeps-all-ids](slow-shard-keeps-all-ids.md)
 - [small-log-overtakes-a-quick-consumer](small-log-overtakes-a-quick-consumer.md)
 - [sound-replica-too-far-behind](sound-replica-too-far-behind.md)
 - [starved-node-holds-writes](starved-node-holds-writes.md)
@@ -41,6 +43,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [sweep-misses-limits](sweep-misses-limits.md)
 - [thin-route-is-braided](thin-route-is-braided.md)
 - [two-bad-disks-lose-a-write](two-bad-disks-lose-a-write.md)
+- [two-dead-shards-close-the-spare-queue](two-dead-shards-close-the-spare-queue.md)
 - [upgraded-record-loses-sound-events](upgraded-record-loses-sound-events.md)
 - [write-takes-more-bytes](write-takes-more-bytes.md)
 - [wrong-names-outlast-a-cut](wrong-names-outlast-a-cut.md)
