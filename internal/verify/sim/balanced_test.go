@@ -89,7 +89,7 @@ func (s script) holdCopies() (resume func()) {
 
 // rebootIfCovered reboots a machine unless `status` would warn, and demands that every shard serves again.
 // Now and then the disk comes back as it was a moment before, without a write that it has acknowledged.
-func (s script) rebootIfCovered(m *machine) bool {
+func (s script) rebootIfCovered(m *machine, whileOff ...func()) bool {
 	if s.balancersSurvey().Exposed() > 0 {
 		return false
 	}
@@ -108,6 +108,9 @@ func (s script) rebootIfCovered(m *machine) bool {
 	if m.stop(powerCut); old {
 		s.putBack(m)
 	}
+	for _, act := range whileOff {
+		act()
+	}
 	s.runFor(pick(s.dice, 0, time.Second, 5*time.Second))
 	m.start()
 	s.awaitThat(fmt.Sprintf("every shard serves after the reboot of %v", m), s.allServe)
@@ -117,9 +120,12 @@ func (s script) rebootIfCovered(m *machine) bool {
 }
 
 // rebootThroughout reboots a fellow of one machine as soon as `status` allows, and then at most steps of a repair, until that is done.
-func (s script) rebootThroughout(of *machine, done func() bool) {
+func (s script) rebootThroughout(of *machine, done func() bool, whileFirstIsOff ...func()) {
 	fellows := s.fellowsOf(of)
-	s.awaitThat("`status` allows a reboot", func() bool { return s.rebootIfCovered(pick(s.dice, fellows...)) })
+	s.awaitThat("`status` allows a reboot", func() bool {
+		s.False(done(), "`status` allowed no reboot during the repair")
+		return s.rebootIfCovered(pick(s.dice, fellows...), whileFirstIsOff...)
+	})
 	for deadline := s.now + 5*time.Minute; !done(); {
 		s.Less(s.now, deadline, "the repair does not end")
 		next, limit := s.steps()+1+s.dice.IntN(2), s.now+3*time.Second
@@ -167,11 +173,14 @@ func TestMachinesRebootThroughoutARebuild(t *testing.T) {
 func TestMachinesRebootThroughoutARemoval(t *testing.T) {
 	tellBalanced(t, []int{5, 6, 9}, func(s script, dead *machine) {
 		keepers := s.layout().Keepers
-		s.after(s.dice.upTo(time.Second), func() { s.toggleDraining(dead) })
+		remove := func() {
+			s.runFor(s.dice.upTo(time.Second))
+			s.toggleDraining(dead)
+		}
 		s.rebootThroughout(dead, func() bool {
 			s.True(len(s.fellowsOf(dead)) == 0 || s.layout().Keepers.Revision == keepers.Revision, "the keepers change while the dead node votes")
 			return s.isEmptied(dead)()
-		})
+		}, remove)
 	})
 }
 
