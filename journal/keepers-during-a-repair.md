@@ -11,7 +11,7 @@ The balancer made such changes [at the end of a rebuild](bugs/last-rebuild-drops
 `cluster.Map.NextKeepers` still says which changes are safe. `survey/keepers.go` now holds such a change back while both of these are true:
 
 - Some node is down, and some shard may have a voter that can't answer. That includes a shard that has no owner or is still moving.
-- The present keepers can cover a reboot, not counting those that have been drained.
+- The present keepers can cover a reboot, not counting those that have been drained, and they are not [wearing out](bugs/dead-voter-wears-out-the-keepers.md).
 
 If only the first is true, the change waits just until every shard has an owner and a majority that is in no doubt.
 
@@ -22,7 +22,16 @@ If only the first is true, the change waits just until every shard has an owner 
 | Carry the statements over | Not built. Half of eight keepers and most of seven need not overlap, so a keeper can't simply keep them. Authors would have to deposit with both lists, after every node knows of the change. That takes a third edit and a new field in the map. |
 | **Change them only while no statement is needed, or when they are too few to be of use** | Chosen. It needs no format, and no write depends on it. |
 
-**One gap is left.** An operator may drain so many running nodes beside a dead voter that the keepers would be too few. They then change, and a reboot that begins in the next second or two waits for the dead node. `status` warns meanwhile.
+**One gap is left.** Beside a dead voter, so many nodes may be drained or get new disks that the keepers must change. A reboot that begins in the next second or two waits for the dead node. `status` warns meanwhile.
+
+At first only keepers that were already too few were changed. For replaced disks that was one loss too late.
+
+| When lost keepers are replaced beside a silent node | Verdict |
+|---|---|
+| At every new disk, as in 1.4.0 | Each refill would open the gap. |
+| One loss before the change would be forbidden | Not enough. Twenty nodes would go down to twelve keepers, and a dark zone would then leave fewer than half. |
+| That, and at the second lost keeper | Tried. On seven nodes it opened the gap during a refill beside a dead node that had no vote, and `TestRebootDuringARefillWaitsForNoUnrelatedNode` failed. |
+| **The same, but one lost keeper is enough only while a node that is down has a replica** | Chosen. Otherwise the wait ends with the refill. |
 
 ## A statement about a replaced disk
 

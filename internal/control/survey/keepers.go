@@ -7,7 +7,7 @@ import (
 )
 
 // A change of keepers erases all statements. A node that is down can't repeat its own, and nor can one that has rebooted.
-// So the keepers stay as they are while a shard may need a statement. Nothing else waits for a change of keepers.
+// So the keepers stay as they are while a shard may need a statement, unless they are wearing out. Nothing else waits for a change of keepers.
 
 // NextKeepers returns the keepers for the map's next revision, or false if they should stay as they are.
 func (s *Survey) NextKeepers() (next cluster.Keepers, changed bool) {
@@ -20,7 +20,7 @@ func (s *Survey) NextKeepers() (next cluster.Keepers, changed bool) {
 // dueKeepers is NextKeepers, but for a wait until a reboot has ended.
 func (s *Survey) dueKeepers() (next cluster.Keepers, due bool) {
 	next, changed := s.Map.NextKeepers(s.Reports, s.Voters)
-	return next, changed && (!s.statementsInUse() || !s.keepersSuffice())
+	return next, changed && (!s.statementsInUse() || s.keepersWearOut())
 }
 
 // statementsInUse reports whether a node is down, and some shard may have a voter that can't answer.
@@ -33,15 +33,23 @@ func (s *Survey) statementsInUse() bool {
 	return s.Map.Keepers.InForce() && s.someNodeIsDown() && !s.All(allVotersAnswer)
 }
 
-// keepersSuffice reports whether the present keepers can cover a reboot, even once the nodes that have been drained are removed.
-func (s *Survey) keepersSuffice() bool {
-	up, spare := 0, s.Spare()
+// keepersWearOut reports whether a change can't wait until no statement is in use. That is so if they can't cover a reboot,
+// or if two will never run again. One such is enough if a dead voter may hold the change back for long, and the rest have
+// none to spare: beside a silent node, Map.NextKeepers changes only keepers that can still cover a reboot.
+func (s *Survey) keepersWearOut() bool {
+	spare := s.Spare()
+	awaited := slices.ContainsFunc(s.Map.Present(0), func(n cluster.Node) bool { return !s.Answered(n.ID) && !spare[n.ID] })
+	up, lost := 0, 0
 	for _, k := range s.Map.Keepers.List {
-		if n, _ := s.Map.Node(k.Node); s.runs(k) && !(n.Draining && spare[n.ID]) {
+		switch n, listed := s.Map.Node(k.Node); {
+		case s.runs(k) && !(n.Draining && spare[n.ID]):
 			up++
+		case s.Answered(k.Node), awaited && (!listed || n.Gone):
+			lost++
 		}
 	}
-	return cluster.OutlastAReboot(up, len(s.Map.Keepers.List))
+	all := len(s.Map.Keepers.List)
+	return !cluster.OutlastAReboot(up, all) || lost > 1 || lost == 1 && awaited && !cluster.OutlastAReboot(up-1, all)
 }
 
 // mayStateAgain reports whether a shard has an owner and a majority that is in no doubt, and so can make new statements.
@@ -63,13 +71,14 @@ func (s *Survey) NeedsKeeper(id cluster.NodeID) bool {
 }
 
 // Exposed counts the shards that would wait for a node that is down, if one of their machines rebooted now.
-// It goes by the statements that the nodes report to have made and to hold.
+// It goes by the statements that the nodes report to have made and to hold, unless a change of keepers is about to erase those.
 func (s *Survey) Exposed() (count int) {
 	if !s.someNodeIsDown() {
 		return 0
 	}
+	_, due := s.dueKeepers()
 	for shard := range s.Shards {
-		if !s.outlastsAReboot(shard) {
+		if _, absent, _ := s.splitVoters(shard); due && len(absent) > 0 || !s.outlastsAReboot(shard) {
 			count++
 		}
 	}

@@ -87,6 +87,82 @@ func TestRemovalWaitsOnlyForAChangeOfKeepersThatIsDue(t *testing.T) {
 	require.True(t, s.NeedsKeeper(9))
 }
 
+// tend makes the edits that the balancer would, and reports whether there were any.
+func (s *Survey) tend() (edited bool) {
+	for next, changed := s.NextKeepers(); changed; next, changed = s.NextKeepers() {
+		s.Map.Keepers, s.Map.Revision, edited = next, next.Revision, true
+		for _, report := range s.Reports {
+			report.Revision = next.Revision
+			s.Add(report)
+		}
+	}
+	return edited
+}
+
+func TestKeepersDoNotWearOutBesideADeadVoter(t *testing.T) {
+	losses := map[string]func(*Survey, cluster.NodeID){
+		"new disk": func(s *Survey, id cluster.NodeID) {
+			s.Add(cluster.Report{Node: id, Disk: 100 + cluster.DiskID(id), Revision: s.Map.Revision})
+		},
+		"removed": func(s *Survey, id cluster.NodeID) {
+			s.Map.Nodes = s.Map.Nodes[:id-1]
+			delete(s.Reports, id)
+		},
+		"gone": func(s *Survey, id cluster.NodeID) {
+			s.Map.Nodes[id-1].Gone = true
+			delete(s.Reports, id)
+		},
+	}
+	for name, lose := range losses {
+		for nodes := 7; nodes <= 20; nodes++ {
+			s, last := fleet(nodes, ids{1, 2, 3}, 3), cluster.NodeID(7)
+			if name == "new disk" {
+				last = 4
+			}
+			for id := cluster.NodeID(nodes); id >= last; id-- {
+				lose(s, id)
+				s.tend()
+				list := s.Map.Keepers.List
+				down := len(slices.DeleteFunc(slices.Clone(list), s.runs))
+				require.LessOrEqual(t, down, 2, "%d nodes, n%d %s", nodes, id, name)
+				require.True(t, cluster.OutlastAReboot(len(list)-down, len(list)), "%d nodes, n%d %s", nodes, id, name)
+			}
+		}
+	}
+}
+
+func TestOneLostKeeperIsBorneWhileAnotherCouldBe(t *testing.T) {
+	for nodes, changes := range map[int]bool{7: true, 8: true, 9: false} {
+		s := fleet(nodes, ids{1, 2, 3}, 3)
+		s.Add(cluster.Report{Node: 7, Disk: 107, Revision: 1})
+		s.Shards[0].Behind = []cluster.DiskID{2}
+		require.False(t, s.tend(), "n2 may have rebooted, and could not repeat its statement")
+		s.Shards[0].Behind = nil
+		require.Equal(t, changes, s.tend(), "%d nodes", nodes)
+	}
+
+	s := fleet(7, ids{1, 2, 3}, 7)
+	s.Add(cluster.Report{Node: 3, Disk: 103, Revision: 1})
+	s.Shards[0].Behind = []cluster.DiskID{3}
+	require.False(t, s.tend(), "the dead node has no vote, so the wait ends with the refill")
+
+	s = fleet(6, ids{1, 2, 3}, 6)
+	s.Map.Nodes[5].Gone, s.Shards[0].Settled = true, false
+	require.False(t, s.tend(), "a follower may not know yet that the node has left")
+}
+
+func TestShardIsExposedWhileAChangeOfKeepersIsDue(t *testing.T) {
+	s := fleet(7, ids{1, 2, 3}, 3)
+	for _, report := range s.Reports {
+		report.Stated, report.Kept = map[cluster.NodeID][]uint32{3: {0}}, map[cluster.NodeID][]cluster.NodeID{1: {3}, 2: {3}}
+		s.Add(report)
+	}
+	s.Add(cluster.Report{Node: 7, Disk: 107, Revision: 1})
+	require.Equal(t, 1, s.Exposed())
+	s.Map.Keepers.List[6].Disk = 107
+	require.Zero(t, s.Exposed())
+}
+
 func TestShardIsExposedUntilMostKeepersHoldEachVotersStatement(t *testing.T) {
 	s := fleet(5, ids{1, 2, 3}, 3)
 	state := func(author cluster.NodeID, keepers ...cluster.NodeID) {

@@ -250,3 +250,19 @@ func TestKeepersFollowReplacedDisks(t *testing.T) {
 		s.rebootAndServe(a)
 	})
 }
+
+// The dead node is not rebuilt, as no balancer runs. Each new disk leaves one keeper fewer, unless the keepers are changed.
+func TestKeepersFollowReplacedDisksBesideADeadVoter(t *testing.T) {
+	tellOnEach(t, []int{7, 8, 9}, func(s script) {
+		a, _, dead := s.cast()
+		wr := s.apply(a)
+		s.lose(dead)
+		for _, m := range s.others() {
+			s.giveUp(m)
+			s.runFor(toState)
+			s.awaitThat("`status` allows a reboot", func() bool { return s.balancersSurvey().Exposed() == 0 })
+			s.rebootAndServe(a)
+		}
+		s.replays(a, wr)
+	})
+}
