@@ -223,6 +223,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [dead-shards-stop-small-go-outbox](dead-shards-stop-small-go-outbox.md)
 - [dead-shards-stop-the-copy](dead-shards-stop-the-copy.md)
 - [dead-successor-keeps-a-drained-node-unseated](dead-successor-keeps-a-drained-node-unseated.md)
+- [dead-voter-wears-out-the-keepers](dead-voter-wears-out-the-keepers.md)
 - [default-memory-passes-the-container](default-memory-passes-the-container.md)
 - [delete-removes-a-folder-under-a-put](delete-removes-a-folder-under-a-put.md)
 - [detach-takes-a-real-directory](detach-takes-a-real-directory.md)

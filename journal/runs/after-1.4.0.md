@@ -19,9 +19,9 @@ Four more tests took 15 to 20 minutes each, on a crowded machine.
 | The store and imports | `upgrade-renames-an-import`, `recovered-gap-stops-an-import`, `mending-sets-old-nodes-aside` | Two tests of interrupted imports had lost coverage, and are mended. The check of the odometer excused every stalled commit, and is narrowed. It still trusts the product's word that a shard is closed. |
 | Locks, deadlines and admission | `waiting-write-puts-off-all-deadlines`, `delivered-follow-up-blocks-a-record`, `deferred-follow-ups-have-no-age` | The simulator's consumer of changes skipped too many moves, and is narrowed. The admission's fixes got only a reading and one run. |
 | The libraries | `new-id-waits-for-a-dead-shard`, `go-failed-save-loses-its-place`, `nameless-gateways-lose-the-canvass`, `two-dead-shards-close-the-spare-queue`, `slow-shard-keeps-all-ids` | They are as strict. Two tests of recoveries on real nodes no longer depend on the matching of runs, which a table still covers. |
-| The keepers | `dead-voter-wears-out-the-keepers` | The stories with the real balancer had lost two assertions. Only half of the seeds with a minority away still change the keepers without the hold. |
+| The keepers | `dead-voter-wears-out-the-keepers` | The stories with the real balancer had lost two assertions, which are back. Only half of the seeds with a minority away still change the keepers without the hold. |
 
-No independent test has tried the fixes to outboxes, to Kafka and S3, to the command line, or to recoveries, rehearsals and backups that go back. Nobody has reviewed the exemptions in the outbox model's new check of order, or the mask on the planted bug `fork-heeded`.
+No independent test has tried the fixes for these finds, or those to outboxes, to Kafka and S3, to the command line, or to recoveries, rehearsals and backups that go back. Nobody has reviewed the exemptions in the outbox model's new check of order, or the mask on the planted bug `fork-heeded`.
 
 A recorder of requests needs [a change to its model](recorder-empty-move.patch), since a move from `""` to `""` creates nothing now. Beside nodes of 1.4.0, leave such moves out of its load.
 
