@@ -1,6 +1,7 @@
 package conformance
 
 import (
+	"maps"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -47,6 +48,32 @@ func idBesideAStuckShard(t *testing.T, r *rig) {
 	requireApplied(t, d.do("retry", object{"id": id, "ops": collect("scanned")}), collected(1)...)
 	held.mended.Store(true)
 	requireApplied(t, second(), collected(2)...)
+}
+
+// idBesideAPlainWrite takes ids for a sound shard, while a plain write waits behind another for a stuck one. That write
+// must get the lower seq, and must not cancel the later one, which has a part in its shard and was given up.
+func idBesideAPlainWrite(t *testing.T, r *rig) {
+	d, held, sound := r.start(nil), holdBack(t, r, noMajority), keyBeside(parcel)
+	write := func(event string) func() reply {
+		return d.begin("write", object{"key": parcel, "ops": collect(event), "in_order": true, "timeout_ms": time.Hour.Milliseconds()})
+	}
+	first := write("first")
+	held.awaitRefusals(2)
+	second := write("second")
+	id := d.do("new_id", object{"key": sound}).ID
+	requireApplied(t, d.do("retry", object{"id": id, "ops": collect("scanned")}), collected(1)...)
+
+	third := object{"id": d.do("new_id", object{"key": sound}).ID, "ops": collect("third"), "with": []object{{"key": parcel, "ops": collect("third")}}}
+	hurried := maps.Clone(third)
+	hurried["timeout_ms"] = 200
+	require.Equal(t, "UNKNOWN", d.begin("retry", hurried)().Outcome)
+	held.mended.Store(true)
+	requireApplied(t, first(), collected(1)...)
+	got := second()
+	requireApplied(t, got, collected(2)...)
+	require.Less(t, got.ID.Seq, id.Seq)
+	requireApplied(t, d.do("retry", third), collected(2)...)
+	r.requireStored(parcel, "first", "second", "third")
 }
 
 // idAheadOfAnAsyncID has an asynchronous write get its id after a later write with a part in its shard. The next program

@@ -1,6 +1,6 @@
 # new-id-waits-for-a-dead-shard
 
-**State.** Fixed. A wait behind plain writes [is left](new-id-waits-for-a-plain-write.md).
+**State.** Fixed. A wait behind plain writes [was mended later](new-id-waits-for-a-plain-write.md).
 
 **Found by** an independent test of the libraries. It came with [the rule of order](../order-of-calls.md), and was never released.
 

@@ -10,6 +10,7 @@ from typing import Callable, Iterable, TypeVar
 from .clock import uptime
 from .errors import Unavailable
 from .keys import hash_of
+from .outcomes import WriteID
 from .transport import Transport
 
 T = TypeVar("T")
@@ -49,8 +50,10 @@ class Place(Ticket):
     # It is that of a new write, which has no id yet.
     lacks_id: bool = False
     # It takes an id for a write that may have a part in any shard. After a restart only the seqs tell the order
-    # of plain writes, so it waits for every earlier one that lacks an id.
+    # of plain writes, so it first gives one to every earlier write that lacks it.
     takes_id: bool = False
+    # What such a later call has given it, until it uses that.
+    given_id: WriteID | None = None
     stuck: bool = False
     # Held while its call runs. C releases it, so no signal's handler can keep that from happening.
     running: "threading.Lock" = field(default_factory=threading.Lock)
@@ -176,13 +179,12 @@ class Turns:
             raise Unavailable("TIMED_OUT", "an earlier write to this key was not sent, and this one would have overtaken it")
 
     def _has_turn(self, place: Place) -> bool:
-        shards, stuck, id_is_due = self._transport.shards, set[int](), False
+        shards, stuck = self._transport.shards, set[int]()
         for other in self._line:
             if not other.running.locked():
                 continue
-            is_behind = stuck and stuck & other.shards(shards) or other.takes_id and id_is_due
+            is_behind = stuck and stuck & other.shards(shards)
             if not is_behind and (other is place or not other.stuck):
                 return other is place
             stuck |= other.shards(shards)
-            id_is_due |= other.lacks_id
         return False

@@ -135,12 +135,26 @@ class Writer:
             self._shut_out_doubts(identity, place, deadline)
             with self._transport.monitor:
                 if self._identity == identity:  # A call to another shard may have taken a new one meanwhile.
-                    self._last_seq, place.lacks_id = max(self._last_seq + 1, clock.seq()), False
-                    return WriteID(identity, self._last_seq, place.key, self._lineage, seal_of(place.key))
+                    return self._take_id(place)
+
+    def _take_id(self, place: Place) -> WriteID:
+        """The caller holds the monitor."""
+        for other in self.turns.line() if place.takes_id else ():
+            if other.lacks_id and other.number < place.number:
+                other.given_id = self._take_id(other)
+        given, place.given_id, place.lacks_id = place.given_id, None, False
+        if given is None:
+            self._last_seq = max(self._last_seq + 1, self._transport.clock.seq())
+            return WriteID(self._identity, self._last_seq, place.key, self._lineage, seal_of(place.key))
+        if given.client != self._identity:  # A new id would put it behind the later call's.
+            raise Unavailable("TIMED_OUT", "the cluster's time or lineage has changed while the write waited with its id")
+        return given
 
     def _shut_out_doubts(self, identity: str, place: Place, deadline: float) -> None:
         """Cancels the earlier writes that could apply after a new one."""
         for id, doubt in self._doubts.copy().items():
+            if (given := place.given_id) and given.client == id.client and given.seq < id.seq:
+                continue
             in_the_way = self._could_cross(doubt, place, id.client == identity, deadline) or len(self._doubts) >= _MAX_DOUBTS
             if not in_the_way:
                 continue

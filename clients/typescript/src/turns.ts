@@ -3,6 +3,7 @@
 import { Unavailable } from "./errors.js";
 import { hashOf } from "./machine/hash.js";
 import type { Content } from "./ops.js";
+import type { WriteID } from "./outcomes.js";
 import { until, withAny } from "./signals.js";
 import type { Transport } from "./transport.js";
 
@@ -18,6 +19,8 @@ export class Ticket {
   readonly keys: string[];
   /** It is that of a new plain write, which has no id yet. */
   lacksID = false;
+  /** What a later call for an id has given it, until it uses that. */
+  givenID?: WriteID;
   #hashes?: bigint[];
 
   constructor(
@@ -40,13 +43,14 @@ export class Ticket {
 
 /**
  * An id may be for a write with a part in any shard. After a restart only the seqs tell the order
- * of plain writes, so a call that takes one waits for every earlier one that lacks an id.
+ * of plain writes, so a call that takes one first gives one to every earlier write that lacks it.
  */
 type Kind = "write" | "retry" | "id";
 
 /** That of a plain call. */
 export interface Place {
   readonly ticket: Ticket;
+  readonly kind: Kind;
   /** Comes with the caller's signal, with a close, or when the write is dropped. */
   readonly signal: AbortSignal;
   /** Returns when the call has the turn, and the earlier asynchronous writes to its shards have their outcomes. */
@@ -58,7 +62,6 @@ export interface Place {
 
 interface Call {
   ticket: Ticket;
-  kind: Kind;
   /** The keys of a new write. */
   keys: string[];
   stop: AbortController;
@@ -97,12 +100,13 @@ export class Turns {
       const [[woken, wake], [ended, end]] = [signalled(), signalled()];
       const ticket = new Ticket(records, ++this.#last);
       ticket.lacksID = kind === "write";
-      const call: Call = { ticket, kind, keys: kind === "write" ? ticket.keys : [], stop, wake, dropped: false, stuck: false, ended };
+      const call: Call = { ticket, keys: kind === "write" ? ticket.keys : [], stop, wake, dropped: false, stuck: false, ended };
       this.#line.push(call);
       this.#admit();
       try {
         return await work({
           ticket,
+          kind,
           signal: stop.signal,
           wait: () => this.#wait(call, woken),
           letOthersPass: () => this.#letOthersPass(call),
@@ -168,17 +172,15 @@ export class Turns {
 
   #admit(): void {
     const [{ shards }, stuck] = [this.transport, new Set<bigint>()];
-    let idIsDue = false;
     for (const call of this.#line) {
       const sharesShard = stuck.size > 0 && call.ticket.shards(shards).some((shard) => stuck.has(shard));
-      if (!sharesShard && !(call.kind === "id" && idIsDue)) {
+      if (!sharesShard) {
         call.wake();
         if (!call.stuck) {
           return;
         }
       }
       call.ticket.shards(shards).forEach((shard) => stuck.add(shard));
-      idIsDue ||= call.ticket.lacksID;
     }
   }
 

@@ -129,7 +129,7 @@ export class Writer {
   }
 
   async #stamp(place: Place): Promise<WriteID> {
-    const [{ clock }, [key], { signal }] = [this.#transport, place.ticket.keys, place];
+    const [{ clock }, { ticket, signal }] = [this.#transport, place];
     await this.#transport.refreshClock({ signal });
     if (clock.farAhead(this.#lastSeq)) { // Time has stepped back, and an identity's seq must not.
       [this.#identity, this.#lastSeq] = [`${this.#name}/${newTag()}`, 0n];
@@ -139,17 +139,36 @@ export class Writer {
     if (this.#identity !== identity) { // A call to another shard has taken a new one meanwhile.
       return this.#stamp(place);
     }
-    const seq = clock.seq();
-    this.#lastSeq = seq > this.#lastSeq ? seq : this.#lastSeq + 1n;
-    place.ticket.lacksID = false;
-    return { client: this.#identity, seq: String(this.#lastSeq), key, lineage: clock.lineage, seal: sealOf(key) };
+    for (const other of place.kind === "id" ? this.turns.line() : []) {
+      if (other.lacksID && other.number < ticket.number) {
+        other.givenID = this.#takeID(other);
+      }
+    }
+    return this.#takeID(ticket);
+  }
+
+  #takeID(ticket: Ticket): WriteID {
+    const [{ clock }, { keys: [key], givenID: given }] = [this.#transport, ticket];
+    [ticket.givenID, ticket.lacksID] = [undefined, false];
+    if (!given) {
+      const seq = clock.seq();
+      this.#lastSeq = seq > this.#lastSeq ? seq : this.#lastSeq + 1n;
+      return { client: this.#identity, seq: String(this.#lastSeq), key, lineage: clock.lineage, seal: sealOf(key) };
+    }
+    if (given.client !== this.#identity || given.lineage !== clock.lineage) { // A new id would put it behind the later call's.
+      throw new Unavailable("TIMED_OUT", "the cluster's time or lineage has changed while the write waited with its id");
+    }
+    return given;
   }
 
   /** Cancels the earlier writes that could apply after a new one. */
   async #shutOutDoubts(place: Place): Promise<void> {
     const { ticket, signal } = place;
     for (const [name, doubt] of [...this.#doubts]) {
-      const { id } = doubt;
+      const [{ id }, given] = [doubt, ticket.givenID];
+      if (given?.client === id.client && BigInt(given.seq) < BigInt(id.seq)) {
+        continue;
+      }
       const inTheWay = (await this.#couldCross(doubt, ticket, this.#identity, signal)) || this.#doubts.size >= maxDoubts;
       if (!inTheWay) {
         continue;

@@ -28,7 +28,7 @@ final class Turns {
 
     /**
      * An id may be for a write with a part in any shard. After a restart only the seqs tell the order
-     * of plain writes, so a call that takes one waits for every earlier one that lacks an id.
+     * of plain writes, so a call that takes one first gives one to every earlier write that lacks it.
      */
     enum Kind { WRITE, RETRY, ID }
 
@@ -38,8 +38,6 @@ final class Turns {
         /** Its own comes first, and then those of its parts. */
         final List<String> keys;
         long number;
-        /** It is that of a new plain write, which has no id yet. */
-        volatile boolean lacksId;
 
         Ticket(String key, List<String> partKeys) {
             this.key = key;
@@ -134,7 +132,11 @@ final class Turns {
 
     /** That of a plain call. */
     final class Place extends Ticket implements AutoCloseable {
-        private final Kind kind;
+        final Kind kind;
+        /** It is that of a new write, which has no id yet. */
+        volatile boolean lacksId;
+        /** What a later call for an id has given it, until it uses that. */
+        volatile WriteId givenId;
         private volatile boolean dropped, stuck;
 
         private Place(String key, List<String> partKeys, Kind kind) {
@@ -202,15 +204,12 @@ final class Turns {
         private boolean hasTurn() {
             long shards = transport.shards;
             Set<Long> stuckShards = new HashSet<>();
-            boolean idIsDue = false;
             for (Place other : line) {
-                boolean sharesShard = !stuckShards.isEmpty() && !Collections.disjoint(stuckShards, other.shards(shards));
-                boolean isBehind = sharesShard || other.kind == Kind.ID && idIsDue;
+                boolean isBehind = !stuckShards.isEmpty() && !Collections.disjoint(stuckShards, other.shards(shards));
                 if (!isBehind && (other == this || !other.stuck)) {
                     return other == this;
                 }
                 stuckShards.addAll(other.shards(shards));
-                idIsDue |= other.lacksId;
             }
             return false;
         }

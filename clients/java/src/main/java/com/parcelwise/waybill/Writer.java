@@ -165,17 +165,39 @@ final class Writer {
             shutOutDoubts(own, place, deadline);
             synchronized (this) {
                 if (identity.equals(own)) { // A call to another shard may have taken a new one meanwhile.
-                    lastSeq = Math.max(lastSeq + 1, transport.clock.seq());
-                    place.lacksId = false;
-                    return WriteId.sealed(own, lastSeq, place.key, transport.clock.lineage());
+                    return takeId(place);
                 }
             }
         }
     }
 
+    private synchronized WriteId takeId(Place place) throws Unavailable {
+        for (Place other : place.kind == Kind.ID ? turns.line() : Collections.<Place>emptyList()) {
+            if (other.lacksId && other.number < place.number) {
+                other.givenId = takeId(other);
+            }
+        }
+        WriteId given = place.givenId;
+        String lineage = transport.clock.lineage();
+        place.givenId = null;
+        place.lacksId = false;
+        if (given == null) {
+            lastSeq = Math.max(lastSeq + 1, transport.clock.seq());
+            return WriteId.sealed(identity, lastSeq, place.key, lineage);
+        }
+        if (!given.client.equals(identity) || !given.lineage.equals(lineage)) { // A new id would put it behind the later call's.
+            throw new Unavailable("TIMED_OUT", "the cluster's time or lineage has changed while the write waited with its id");
+        }
+        return given;
+    }
+
     /** Cancels the earlier writes that could apply after a new one. */
     private void shutOutDoubts(String own, Place place, long deadline) throws WaybillException {
         for (Doubt doubt : doubts.values()) {
+            WriteId given = place.givenId;
+            if (given != null && given.client.equals(doubt.id.client) && given.seq < doubt.id.seq) {
+                continue;
+            }
             boolean inTheWay = couldCross(doubt, place, own, deadline) || doubts.size() >= MAX_DOUBTS;
             if (!inTheWay) {
                 continue;
