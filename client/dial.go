@@ -102,6 +102,11 @@ func (d *dialer) openSocket(ctx context.Context, addr string) (socket net.Conn, 
 	defer cancel()
 	began := time.Now()
 	socket, err = d.config.Dialer(ctx, addr)
+	if tcp, ok := socket.(interface{ SetLinger(int) error }); ok && err == nil {
+		// Once a connection is closed, its requests have gone another way or were given up.
+		// The kernel must not keep them, to deliver them ahead of new ones when a cut heals.
+		_ = tcp.SetLinger(0) // The stream works without.
+	}
 	return socket, time.Since(began), err
 }
 
