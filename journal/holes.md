@@ -63,16 +63,13 @@ A lost replica used to fall silent, and wait for its owner to get past its log. 
 3. A sound replica whose log is too short to win sends its snapshot all the same. The receiver adds the later entries from its own long log.
    At first any replica could do so. A planted bug then showed that only the ids of terms kept out one that a copy of the cluster had added, so the lost replica must now know the sender as a member.
 
-These hold for bad blocks too.
+These hold for bad blocks too. They also let a rebooted replica [wait for a lost one's log](bugs/damage-and-rollback-lose-a-write.md).
 
 ## What is left
 
 - A node of 1.4.0 that is asked for a harmed shard still [sets its whole store aside](bugs/mending-sets-old-nodes-aside.md). If it had the only sound copy of another shard, that one needs `salvage`.
 - If the only sound replica is further behind than the long log reaches, it [mends nobody](bugs/sound-replica-too-far-behind.md). A forced recovery then starts from it, and says from when writes may be missing.
 - A recovery [takes one harmed copy](bugs/recovery-takes-one-harmed-copy.md). It does not look for that copy's missing events in the others.
-- A rebooted replica does not wait for entries that only a lost one has logged, as it takes that for the one bad disk (`reached` in `shard/inquiry.go`). If its own disk was put back as well,
-  a write that only those two had [is lost](bugs/damage-and-rollback-lose-a-write.md). That rule is older than this work. The simulator met it in one of 2,000 seeds in which a fifth of all starts lost their replicas, and found no other wrong answer there.
-  It seemed that the rule could go, now that a lost replica can be mended without an owner. But without it such a shard gets no owner.
 
 ## Tests that see this kind
 

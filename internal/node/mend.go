@@ -1,14 +1,12 @@
 package node
 
 import (
-	"fmt"
 	"io"
 	"slices"
 	"sync"
 
 	"github.com/parcelwise/waybill/internal/engine/core"
 	"github.com/parcelwise/waybill/internal/engine/shard"
-	"github.com/parcelwise/waybill/internal/storage/longlog"
 	"github.com/parcelwise/waybill/internal/storage/state"
 )
 
@@ -31,7 +29,7 @@ func (n *Node) completeCopy(summary *shard.Summary, data state.Staged, rest io.R
 		_, err = io.Copy(io.Discard, rest)
 	}
 	if err == nil {
-		err = n.store.Extend(data, n.appliedSince(*summary, own.Applied.Index))
+		err = n.store.Extend(data, n.core.AppliedSince(*summary, own.Applied.Index))
 	}
 	if err != nil {
 		data.Discard()
@@ -39,28 +37,6 @@ func (n *Node) completeCopy(summary *shard.Summary, data state.Staged, rest io.R
 	}
 	*summary = *own
 	return n.stageOwnLog(*own, data)
-}
-
-// appliedSince returns a source of the entries of writes that follow a snapshot, up to an index.
-func (n *Node) appliedSince(snapshot shard.Summary, through uint64) func() ([]byte, error) {
-	last := longlog.Mark{Index: snapshot.Applied.Index, Term: snapshot.Applied.Term}
-	var entries []longlog.Entry
-	return func() ([]byte, error) {
-		for last.Index < through {
-			if len(entries) == 0 {
-				at := longlog.Cursor{Shard: snapshot.Shard, Generation: snapshot.Replica.Generation(), Next: last.Index + 1}
-				run := n.core.LongLog().Read([]longlog.Cursor{at}, logPieceSize)[0]
-				if entries = run.Entries; run.Status != longlog.Found || len(entries) == 0 || run.Before.Term != last.Term {
-					return nil, fmt.Errorf("the snapshot of shard %d is behind its damaged copy here, and the long log lacks entry %d", at.Shard, at.Next)
-				}
-			}
-			next := entries[0]
-			if entries, last = entries[1:], (longlog.Mark{Index: next.Index, Term: next.Term}); len(next.Writes()) > 0 {
-				return next.Writes(), nil
-			}
-		}
-		return nil, io.EOF
-	}
 }
 
 func (n *Node) stageOwnLog(own shard.Summary, data state.Staged) (state.Staged, error) {

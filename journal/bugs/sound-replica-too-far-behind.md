@@ -6,7 +6,7 @@
 
 **How it shows.** Two copies of a shard are damaged. The third is sound, but has been away for longer than their long logs reach. It mends neither. `shard recover` starts from it, and says from when writes may be missing.
 
-**Cause.** A damaged replica completes an older snapshot from its own long log (`appliedSince` in `node/mend.go`), and has no other source for those entries.
+**Cause.** A damaged replica completes an older snapshot from its own long log (`AppliedSince` in `core/mend.go`), and has no other source for those entries.
 
 **To try.** If the damaged copy lacks only events, fill in just those from the sound one.
 

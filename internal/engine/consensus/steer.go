@@ -47,7 +47,14 @@ func (r *Raft) LearnCommit(from membership.ReplicaID, applied raftlog.EntryID) {
 	isNews := func(e raftlog.Entry) bool {
 		return e.ChangesMembers() && e.Index > r.log.Hard.Commit && e.Index <= applied.Index
 	}
-	if r.leader != 0 || !r.log.Contains(applied) || !slices.ContainsFunc(r.log.Unapplied(), isNews) {
+	if slices.ContainsFunc(r.log.Unapplied(), isNews) {
+		r.LearnAnyCommit(from, applied)
+	}
+}
+
+// LearnAnyCommit is LearnCommit for entries of any kind.
+func (r *Raft) LearnAnyCommit(from membership.ReplicaID, applied raftlog.EntryID) {
+	if r.leader != 0 || applied.Index <= r.log.Hard.Commit || !r.log.Contains(applied) {
 		return
 	}
 	// The library takes a commit index only from a leader, so the sender plays one for a moment.

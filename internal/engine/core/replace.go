@@ -33,18 +33,6 @@ func (c *Core) ReceiveSnapshot(summary shard.Summary, data state.Staged, reply f
 	c.receiveState(replacement{summary: summary, data: data, reply: reply})
 }
 
-// LostAhead returns the summary of this node's replica, if that is lost and has applied more of the same history than a snapshot has.
-func (c *Core) LostAhead(snapshot shard.Summary) (own *shard.Summary) {
-	r := c.slots[snapshot.Shard].replica
-	if r == nil || !r.Lost() || r.Summary().Replica != snapshot.Replica || r.Summary().Applied.Index <= snapshot.Applied.Index {
-		return nil
-	}
-	if r.Withstands(snapshot.Past(), snapshot.Group.Nodes()...) {
-		return nil
-	}
-	return new(*r.Summary())
-}
-
 func (c *Core) receiveState(r replacement) {
 	if int(r.summary.Shard) >= len(c.slots) || r.summary.IsTombstone() || c.standing.caution == shard.Holding {
 		c.decline(r, false)

@@ -221,14 +221,14 @@ func (q inquiry) furthest() (term uint64, last raftlog.EntryID) {
 	return term, last
 }
 
-// reached leaves out what only a learner has logged, as that could never win an election. Nor could what
-// only a replica with a bad block has. That is the one bad disk, unless something tells against ours too.
+// reached leaves out what only a learner has logged, as that could never win an election. A lost replica's log counts in full:
+// the damage is in its store, and it can win once it has been mended (lost.go).
 func (q inquiry) reached(node cluster.NodeID) raftlog.EntryID {
 	w := q.words[node]
 	switch m, _ := q.group.Member(w.Replica); {
 	case q.waived(node) && (w.Lost || !q.isLive(m)): // Its node may be back on an empty disk.
 		return raftlog.EntryID{}
-	case m.Votes() && (!w.Lost || q.env.Identity.InDoubt):
+	case m.Votes():
 		return w.Last
 	}
 	return w.Applied

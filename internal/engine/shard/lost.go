@@ -17,6 +17,10 @@ import (
 // One sound replica is enough, even if all the others are lost. They still vote, and take a new leader's first entry,
 // so the sound one can become the owner. If its log is too short for that, it sends its snapshot all the same,
 // and the receiver adds the entries that it had applied since (node/mend.go).
+//
+// A write may be in a lost replica's log alone, if another disk has gone back. So replicas in doubt wait for that log
+// as for any other, and mend its replica meanwhile. Each applies as much of its own log as the lost one has.
+// If no other disk is bad, one of them then has all that, and the mending needs no long log.
 
 // Lose tells a replica that has just started that its applied state is not whole.
 func (r *Replica) Lose() { r.doubt.lost = true }
@@ -81,6 +85,7 @@ func (r *Replica) AskedToMend(id, known membership.ReplicaID) {
 	m, member := r.state.Group.Member(id)
 	ownerless := r.Leads() && !r.Owns() || r.raft.Leader() == 0 && r.election.silence >= timeout.Leader
 	if member && known == r.state.Replica && ownerless && !r.doubt.silences() && !r.Superseded() {
+		r.doubt.askHowFar(id.Node())
 		r.leader.repair.wishToMend(m)
 	}
 }

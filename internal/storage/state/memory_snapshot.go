@@ -1,6 +1,7 @@
 package state
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"errors"
@@ -39,6 +40,21 @@ func (s memorySnapshot) WriteTo(w io.Writer) (int64, error) {
 	header = binary.LittleEndian.AppendUint32(header, crc32.ChecksumIEEE(body))
 	n, err := w.Write(append(header, body...))
 	return int64(n), err
+}
+
+// Extend applies to a staged snapshot the entries that followed it, until next returns io.EOF.
+func (m *Memory) Extend(data Staged, next func() ([]byte, error)) error {
+	for {
+		logged, err := next()
+		if err == nil {
+			err = data.(memoryStaged).shard.apply(bytes.Clone(logged))
+		}
+		if err == io.EOF {
+			return nil
+		} else if err != nil {
+			return err
+		}
+	}
 }
 
 // Stage implements Store.

@@ -193,6 +193,15 @@ func (p *process) install(stored state.Summary, staged state.Staged, rest *bytes
 	w := p.world
 	summary, err := shard.DecodeSummary(stored.Data)
 	must(err)
+	if own := p.core.LostAhead(summary); own != nil {
+		if rest, err = p.completeCopy(summary, *own, staged); err != nil {
+			w.logf("%v cannot complete a snapshot: %v", p.machine, err)
+			staged.Discard()
+			reply(false)
+			return
+		}
+		summary = *own
+	}
 	if staged, err = p.core.StageLog(summary, staged, rest); err != nil {
 		if !errors.Is(err, io.EOF) && !errors.Is(err, io.ErrUnexpectedEOF) && !errors.Is(err, errDisk) {
 			w.violate(NoPanic, "%v refuses a sound long log: %v", p.machine, err)
@@ -210,6 +219,21 @@ func (p *process) install(stored state.Summary, staged state.Staged, rest *bytes
 			reply(installed)
 		})
 	})
+}
+
+// completeCopy brings a snapshot up to the lost replica that it is for, and returns the long log that then goes with it.
+func (p *process) completeCopy(snapshot, own shard.Summary, staged state.Staged) (*bytes.Buffer, error) {
+	if both, ok := staged.(stagedTwice); ok {
+		if err := p.store.real.Extend(both.real, p.core.AppliedSince(snapshot, own.Applied.Index)); err != nil {
+			return nil, err
+		}
+		staged = both.model
+	}
+	if err := p.machine.disk.store.Extend(staged, p.core.AppliedSince(snapshot, own.Applied.Index)); err != nil {
+		return nil, err
+	}
+	log := new(bytes.Buffer)
+	return log, p.core.ExportLog(log, own)
 }
 
 // watchedStore shows the checkers what a node puts into its store.

@@ -69,3 +69,58 @@ func TestAReplicaThatCannotWinMendsOneWithALongerLog(t *testing.T) {
 		s.replays(sound, wr)
 	})
 }
+
+func TestALostReplicasLogOutweighsADiskThatWentBack(t *testing.T) {
+	tell(t, 3, func(s script) {
+		wr, victim, holder, lagging := s.leaveOneHolder(powerCut)
+		s.startLost(holder)
+		victim.start()
+		lagging.start()
+		s.rest()
+		s.replays(lagging, wr)
+	})
+}
+
+// The snapshot is behind what the lost replica has applied, so that must add entries from its long log.
+func TestAReplicaThatIsFarBehindMendsALostOne(t *testing.T) {
+	shape := calmShape(3)
+	shape.retainedLog = 1 << 20
+	tellOn(t, shape, func(s script) {
+		owner, lost, sound := s.cast()
+		sound.stop(killed)
+		var wr *write
+		for range 100 {
+			wr = s.apply(owner)
+		}
+		owner.stop(killed)
+		lost.stop(killed)
+		sound.start()
+		s.startLost(lost)
+		s.Greater(lost.process.core.Replica(0).Summary().Applied.Index, sound.process.core.Replica(0).Log().Last().Index)
+		s.awaitMended(lost)
+		s.awaitOwner()
+		s.replays(sound, wr)
+	})
+}
+
+// The others have logged all that the lost replica has applied, though they never heard that it had committed.
+func TestOneLostReplicaIsMendedWithoutALongLog(t *testing.T) {
+	shape := calmShape(3)
+	shape.retainedLog, shape.checkpointSize = 0, 128
+	tellOn(t, shape, func(s script) {
+		owner, first, second := s.cast()
+		wr := s.apply(owner)
+		first.stop(powerCut)
+		second.stop(powerCut)
+		s.submitWrite(owner, s.stamped(owner))
+		s.runFor(15 * time.Second)
+		longLog := owner.process.directory.LongLog()
+		owner.stop(powerCut)
+		s.NoError(owner.disk.files.RemoveAll(longLog))
+		s.startLost(owner)
+		s.startAll()
+		s.Greater(owner.process.core.Replica(0).Summary().Applied.Index, first.process.core.Replica(0).Summary().Applied.Index)
+		s.awaitOwner()
+		s.replays(first, wr)
+	})
+}

@@ -80,8 +80,18 @@ var plantedDiskBugs = []plantedBug{
 	},
 	{
 		name: "reboot-waits-for-a-bad-block", breaks: Liveness, script: "TestAllRebootAndTheLongestLogHasABadBlock",
+		file: "engine/shard/lost.go",
+		old:  "ownerless && !r.doubt.silences()", new: "ownerless && r.isWhole()",
+	},
+	{
+		name: "mending-needs-the-long-log", breaks: Liveness, script: "TestOneLostReplicaIsMendedWithoutALongLog",
+		file: "engine/shard/doubt.go",
+		old:  "if w.Lost {", new: "if false {",
+	},
+	{
+		name: "reboot-passes-over-a-lost-replicas-log", breaks: SameEntries, script: "TestALostReplicasLogOutweighsADiskThatWentBack",
 		file: "engine/shard/inquiry.go",
-		old:  " && (!w.Lost || q.env.Identity.InDoubt)", new: "",
+		old:  "case m.Votes():\n\t\treturn w.Last", new: "case m.Votes() && !w.Lost:\n\t\treturn w.Last",
 	},
 	{
 		name: "reboot-waits-on-for-the-longest-log", breaks: Liveness, script: "TestLongestLogAnswersAndDies",

@@ -1,0 +1,47 @@
+package core
+
+import (
+	"fmt"
+	"io"
+
+	"github.com/parcelwise/waybill/internal/engine/shard"
+	"github.com/parcelwise/waybill/internal/storage/longlog"
+)
+
+// A lost replica may get a snapshot that is behind it (shard/lost.go). Its node must then add the missing entries before ReceiveSnapshot.
+
+// LostAhead returns the summary of this node's replica, if that is lost and has applied more of the same history than a snapshot has.
+func (c *Core) LostAhead(snapshot shard.Summary) (own *shard.Summary) {
+	r := c.slots[snapshot.Shard].replica
+	if r == nil || !r.Lost() || r.Summary().Replica != snapshot.Replica || r.Summary().Applied.Index <= snapshot.Applied.Index {
+		return nil
+	}
+	if r.Withstands(snapshot.Past(), snapshot.Group.Nodes()...) {
+		return nil
+	}
+	return new(*r.Summary())
+}
+
+// AppliedSince returns a source of the entries of writes that follow a snapshot, up to an index.
+// The source reads the long log, and may run on any goroutine.
+func (c *Core) AppliedSince(snapshot shard.Summary, through uint64) func() ([]byte, error) {
+	const readSize = 4 << 20
+	last := longlog.Mark{Index: snapshot.Applied.Index, Term: snapshot.Applied.Term}
+	var entries []longlog.Entry
+	return func() ([]byte, error) {
+		for last.Index < through {
+			if len(entries) == 0 {
+				at := longlog.Cursor{Shard: snapshot.Shard, Generation: snapshot.Replica.Generation(), Next: last.Index + 1}
+				run := c.long.Read([]longlog.Cursor{at}, readSize)[0]
+				if entries = run.Entries; run.Status != longlog.Found || len(entries) == 0 || run.Before.Term != last.Term {
+					return nil, fmt.Errorf("the snapshot of shard %d is behind its damaged copy here, and the long log lacks entry %d", at.Shard, at.Next)
+				}
+			}
+			next := entries[0]
+			if entries, last = entries[1:], (longlog.Mark{Index: next.Index, Term: next.Term}); len(next.Writes()) > 0 {
+				return next.Writes(), nil
+			}
+		}
+		return nil, io.EOF
+	}
+}
