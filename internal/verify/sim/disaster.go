@@ -40,9 +40,10 @@ const (
 // mildFaults harm no disk and step no clock. A disaster is all the harm that one run can stand, and a fence trusts clocks to a second.
 var mildFaults = []string{"crash", "crash", "crash-all", "pause", "cut-one-way", "cut-link", "isolate", "isolate", "split", "stall", "move", "move"}
 
-func runDisaster(seed uint64, log io.Writer) Result {
+func runDisaster(seed uint64, hasty bool, log io.Writer) Result {
 	dice := newDice(seed)
 	shape := drawShape(dice)
+	shape.hasty = hasty
 	shape.nodes, shape.shards = max(shape.nodes, 3), min(shape.shards, 3)
 	shape.founders, shape.replicas, shape.faults = shape.nodes, max(shape.replicas, 3), mildFaults
 	shape.window, shape.keepOutcomes = pick(dice, 8*time.Second, time.Minute), time.Hour

@@ -167,9 +167,10 @@ func (w *world) noteFork() {
 // maxUnapplied is more than the entries that a replica has logged, and that none has applied.
 const maxUnapplied = 8
 
-func runFork(seed uint64, log io.Writer) Result {
+func runFork(seed uint64, hasty bool, log io.Writer) Result {
 	d := newShapeDice(seed)
 	shape := drawShape(d)
+	shape.hasty = hasty
 	shape.nodes, shape.shards = max(shape.nodes, 3), min(shape.shards, 3)
 	shape.founders, shape.replicas, shape.faults = shape.nodes, max(shape.replicas, 3), mildFaults
 	shape.window, shape.keepOutcomes = time.Minute, time.Hour

@@ -66,9 +66,10 @@ func (w *world) beginsPiece(logged *entry.Write) bool {
 	return slices.ContainsFunc(w.files, func(f *importFile) bool { return f.firstTexts[string(logged.Events[0].Text)] })
 }
 
-func runWithImports(seed uint64, log io.Writer) Result {
+func runWithImports(seed uint64, hasty bool, log io.Writer) Result {
 	d := newDice(seed)
 	shape := drawShape(d)
+	shape.hasty = hasty
 	pick(d, shape.useRealStore, shape.tighten, shape.useFollowUps, func(dice) {})(d)
 	if seed%2 == 1 {
 		shape.limits[limit.WholeHeadBytes] = 1

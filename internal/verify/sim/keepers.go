@@ -23,9 +23,7 @@ func (w *world) foundKeepers(layout *cluster.Map) {
 		layout.Revision = 1
 		layout.FoundKeepers()
 	}
-	// A survey may be out of date, so no write may depend on a change being held back. Some runs hold none back.
-	hasty := w.shape.away && w.shape.faultTime%2 == 0
-	w.every(keepersInterval, func() { w.tendKeepers(hasty) })
+	w.every(keepersInterval, w.tendKeepers)
 }
 
 // balancersSurvey has the reports of the nodes that would answer the balancer.
@@ -39,7 +37,7 @@ func (w *world) balancersSurvey() *survey.Survey {
 	return seen
 }
 
-func (w *world) tendKeepers(hasty bool) {
+func (w *world) tendKeepers() {
 	if !w.layout().Formats.Uses(cluster.Format9) {
 		return
 	}
@@ -54,7 +52,7 @@ func (w *world) tendKeepers(hasty bool) {
 	}
 	seen := w.balancersSurvey()
 	next, changed := seen.NextKeepers()
-	if hasty {
+	if w.shape.hasty {
 		next, changed = seen.Map.NextKeepers(seen.Reports, seen.Voters)
 	}
 	if changed {

@@ -15,9 +15,10 @@ var RehearsalMarks = []Mark{MostCopiesCameBack, BothSidesRecovered, OldDiskGiven
 
 const BothSidesRecovered Mark = "both a copy and its original were recovered"
 
-func runRehearsal(seed uint64, log io.Writer) Result {
+func runRehearsal(seed uint64, hasty bool, log io.Writer) Result {
 	d := newShapeDice(seed)
 	shape := drawShape(d)
+	shape.hasty = hasty
 	shape.nodes, shape.shards = pick(d, 3, 3, 5), min(shape.shards, 2)
 	shape.founders, shape.replicas, shape.faults = shape.nodes, shape.nodes, mildFaults
 	shape.window, shape.keepOutcomes, shape.lineages = time.Minute, time.Hour, true

@@ -23,9 +23,10 @@ const (
 	FewerReplicas Mark = "shards were to have fewer replicas"
 )
 
-func runWithSettings(seed uint64, log io.Writer) Result {
+func runWithSettings(seed uint64, hasty bool, log io.Writer) Result {
 	d := newDice(seed)
 	shape := drawShape(d)
+	shape.hasty = hasty
 	shape.expiry, shape.zoned = pick(d, 0, 0.2), true
 	pick(d, shape.useFollowUps, shape.useFeeds, func(dice) {}, func(dice) {})(d)
 	if seed%2 == 0 {

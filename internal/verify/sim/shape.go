@@ -84,6 +84,8 @@ type shape struct {
 	onlyThisFormat bool
 	// away is for MinorityAway and MinorityAwayInUpgrade.
 	away bool
+	// hasty lets the keepers change while the balancer would hold that back. A survey may be out of date, so no write may depend on the hold.
+	hasty bool
 	// balanced is for a story in which the real balancer edits the map.
 	balanced bool
 	// limits has the values of those that are shrunk.

@@ -20,9 +20,10 @@ const (
 	TrustEnded Mark = "all nodes heard that disks are no longer trusted"
 )
 
-func runWithTrust(seed uint64, log io.Writer) Result {
+func runWithTrust(seed uint64, hasty bool, log io.Writer) Result {
 	d := newDice(seed)
 	shape := drawShape(d)
+	shape.hasty = hasty
 	shape.format = formatPlan(MinorityAway / InNewestFormat)
 	shape.takeMinorityAway(d)
 	if shape.replicas == 3 {

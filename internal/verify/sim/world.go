@@ -62,27 +62,45 @@ const FeedSeeds = 8 * ExpiringSeeds
 const MixedSeeds = FeedSeeds + ExpiringSeeds/10
 
 // Run runs one seed. If log is not nil, it tells the story there.
+// A seed with a minority away is played twice: first without the balancer's hold on the keepers, and then with it.
 func Run(seed uint64, log io.Writer) Result {
+	if formatPlanOf(seed) <= upgradedFormat {
+		return runOnce(seed, false, log)
+	}
+	hasty := runOnce(seed, true, log)
+	if hasty.Failure != nil {
+		return hasty
+	}
+	both := runOnce(seed, false, log)
+	both.Digest, both.Elapsed = both.Digest+hasty.Digest, both.Elapsed+hasty.Elapsed
+	for mark, count := range hasty.Reached {
+		both.Reached[mark] += count
+	}
+	return both
+}
+
+func runOnce(seed uint64, hasty bool, log io.Writer) Result {
 	if seed/ExpiringSeeds == DisasterSeeds/ExpiringSeeds {
-		return runDisaster(seed, log)
+		return runDisaster(seed, hasty, log)
 	}
 	if seed/ExpiringSeeds == ForkSeeds/ExpiringSeeds && seed >= RehearsalSeeds {
-		return runRehearsal(seed, log)
+		return runRehearsal(seed, hasty, log)
 	}
 	if seed/ExpiringSeeds == ForkSeeds/ExpiringSeeds {
-		return runFork(seed, log)
+		return runFork(seed, hasty, log)
 	}
 	if seed/ExpiringSeeds == ClockSeeds/ExpiringSeeds && seed >= TrustSeeds {
-		return runWithTrust(seed, log)
+		return runWithTrust(seed, hasty, log)
 	}
 	if seed/ExpiringSeeds == ClockSeeds/ExpiringSeeds && seed >= SettingSeeds {
-		return runWithSettings(seed, log)
+		return runWithSettings(seed, hasty, log)
 	}
 	if seed/ExpiringSeeds == FollowUpSeeds/ExpiringSeeds && seed >= ImportSeeds {
-		return runWithImports(seed, log)
+		return runWithImports(seed, hasty, log)
 	}
 	dice := newDice(seed)
 	shape := drawShape(dice)
+	shape.hasty = hasty
 	shape.strict = isStrict(seed)
 	if seed%3 == 1 {
 		shape.fewLanes = seed
