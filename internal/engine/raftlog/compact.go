@@ -167,16 +167,16 @@ func (b *Batch) movePlain() {
 
 // codeEntry returns a copy of the entry's type and data, and the offset of its coding in the pieces.
 func (b *Batch) codeEntry(e *Entry) (stored []byte, at int) {
-	b.reserve(1 + len(e.Data))
+	b.reserve(1 + len(e.Data) + compact.Slack)
 	b.buf = append(append(b.buf, byte(e.Type)), e.Data...)
-	stored, b.start = slices.Clip(b.record()), len(b.buf)
+	stored, b.start = b.record(), len(b.buf)
 	c := &b.coder
 	if at = len(c.pieces); c.expectsMany {
 		c.expectsMany = false
 		c.encoder.Prefetch()
 	}
 	c.pieces, c.plainSize = c.encode(c.pieces, stored), c.plainSize+len(stored)
-	return stored, at
+	return slices.Clip(stored), at
 }
 
 // endCoded returns the record as it is stored, which is good until the next call, and the size of its plain form.

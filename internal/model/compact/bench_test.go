@@ -19,11 +19,14 @@ var entriesPath = flag.String("entries", "testdata/entries", "a file of entries,
 // S2 is what format 8 uses while the disk is short, on blocks of the shared log's size.
 func BenchmarkCoding(b *testing.B) {
 	entries, writes := readEntries(b, *entriesPath), 0.0
+	var heads, answers [][]byte
+	var times []uint64
 	for _, e := range entries {
 		var w entry.Write
 		for r := entry.Read(e[1:]); r.Next(&w); {
 			if w.Completes() && !w.IsNote() {
 				writes++
+				heads, answers, times = append(heads, w.Head), append(answers, w.Answer), append(times, r.Times.Time)
 			}
 		}
 	}
@@ -37,7 +40,9 @@ func BenchmarkCoding(b *testing.B) {
 			b.ReportMetric(float64(b.Elapsed())/float64(b.N)/writes, "ns/write")
 		})
 	}
-	plain := bytes.Join(entries, nil)
+	plain := lineUp(entries)
+	lineUp(heads)
+	lineUp(answers)
 	var encoder compact.Encoder
 	var coded, scratch []byte
 	encode := func() int {
@@ -63,4 +68,21 @@ func BenchmarkCoding(b *testing.B) {
 		}
 		return len(plain)
 	})
+	run("parts", func() (size int) {
+		encoder.Reset()
+		for i, time := range times {
+			scratch = encoder.EncodeAnswer(encoder.EncodeHead(scratch[:0], slices.Clip(heads[i]), time), slices.Clip(answers[i]), time)
+			size += len(scratch)
+		}
+		return size
+	})
+}
+
+// lineUp moves some strings next to each other, as they lie in a node, and returns them all.
+func lineUp(strings [][]byte) []byte {
+	all, at := bytes.Join(strings, nil), 0
+	for i, s := range strings {
+		strings[i], at = all[at:at+len(s)], at+len(s)
+	}
+	return all
 }

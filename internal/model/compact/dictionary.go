@@ -1,7 +1,7 @@
 package compact
 
 import (
-	"github.com/cespare/xxhash/v2"
+	"github.com/zeebo/xxh3"
 
 	"github.com/parcelwise/waybill/internal/base/codec"
 )
@@ -99,7 +99,7 @@ func (x *index) number(t *table, name []byte) int {
 	if len(name) > maxNameSize {
 		return 0
 	}
-	hash := xxhash.Sum64(name)
+	hash := xxh3.Hash(name)
 	tag := uint16(hash >> 48)
 	for probe := range uint64(maxProbes) {
 		slot := &x.slots[(hash+probe)%indexSlots]
@@ -123,7 +123,7 @@ func appendName(buf []byte, number int, name []byte) []byte {
 	if number == 0 {
 		return codec.AppendBytes(append(buf, 0), name)
 	}
-	return codec.AppendUint(buf, number)
+	return appendNumber(buf, number)
 }
 
 func (x *index) appendNew(buf []byte, t *table) []byte {

@@ -9,6 +9,7 @@ import (
 
 // Encoder codes entries, and builds their dictionary as it goes. Reset makes it ready for use.
 type Encoder struct {
+	guesses    guesses
 	dictionary *Dictionary
 
 	// entry is the one that is being coded. Its bytes before done are in the shape or the values.
@@ -24,11 +25,10 @@ type Encoder struct {
 
 	scratch         []byte
 	shapes, clients index
-	guesses         guesses
 	templates       templates
 	lastField       place
-	// padded has a copy of the part that is being coded, after eight other bytes.
-	padded [maxNameSize]byte
+	// padded has the entry, if that lacks slack and is small.
+	padded [4 << 10]byte
 }
 
 // Reset begins a new dictionary. The earlier one stays as it is.
@@ -38,7 +38,8 @@ func (e *Encoder) Reset() {
 		next.shapes, next.clients = last.shapes.successor(), last.clients.successor()
 	}
 	e.dictionary, e.shapes, e.clients, e.lastField = next, index{}, index{}, place{}
-	e.forgetGuesses()
+	e.guesses = guesses{}
+	e.templates.reset()
 }
 
 // WorthPrefetch is how many writes would wait as long for their parts of an encoder's tables as it takes to fetch all.
@@ -48,8 +49,7 @@ const WorthPrefetch = 48
 func (e *Encoder) Prefetch() {
 	prefetch.All(e.guesses[:])
 	prefetch.All(e.templates.runs)
-	prefetch.All(e.templates.words)
-	prefetch.All(e.templates.holes)
+	prefetch.All(e.templates.steps)
 	prefetch.All(e.clients.slots[:])
 	prefetch.All(e.dictionary.clients.ends)
 	prefetch.All(e.dictionary.clients.bytes)
@@ -63,21 +63,32 @@ func (e *Encoder) AppendNames(buf []byte) []byte {
 	return e.clients.appendNew(e.shapes.appendNew(buf, &e.dictionary.shapes), &e.dictionary.clients)
 }
 
-// Encode appends the coding of an entry, which is a byte for its type and then its data.
+// Encode appends the coding of an entry, which is a byte for its type and then its data. See Slack.
 func (e *Encoder) Encode(buf, entry []byte) []byte {
-	e.entry, e.done, e.out, e.time = entry, 0, buf, 0
+	e.begin(buf, entry, 0)
 	if !e.guess(ofTimes, 0) {
 		e.beginShape()
-		e.learn(ofTimes, e.endShape(e.times()))
+		e.learn(ofTimes, 0, e.endShape(e.times()))
 	}
 	for e.done < len(entry) {
-		if s, deadline := writeSignature(entry, e.done); !e.guess(s, deadline) {
+		if s, deadline := writeSignature(e.entry, e.done); !e.guess(s, deadline) {
 			e.beginShape()
-			e.learn(s, e.endShape(e.write()))
+			e.learn(s, deadline, e.endShape(e.write()))
 		}
 	}
 	buf, e.entry, e.out = e.out, nil, nil
 	return buf
+}
+
+func (e *Encoder) begin(buf, entry []byte, time uint64) {
+	if cap(entry)-len(entry) < Slack {
+		room := e.padded[:0]
+		if len(entry)+Slack > cap(room) {
+			room = make([]byte, 0, len(entry)+Slack)
+		}
+		entry = append(room, entry...)
+	}
+	e.entry, e.done, e.out, e.time = entry, 0, buf, time
 }
 
 func (e *Encoder) beginShape() {

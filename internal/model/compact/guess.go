@@ -24,6 +24,7 @@ type guess struct {
 	tag uint16
 	template
 	prefix place
+	_      [2]byte // A set fills a line of the cache.
 }
 
 // A place is that of a name in a table, whose number is 0 if there is none.
@@ -55,33 +56,27 @@ func (e *Encoder) guess(s signature, deadline uint64) bool {
 }
 
 // learn makes the shape that has just ended the first guess for a signature.
-func (e *Encoder) learn(s signature, number int) {
-	if number == 0 {
+func (e *Encoder) learn(s signature, deadline uint64, number int) {
+	if number == 0 || deadline != 0 && !isUsual(deadline) {
 		return
 	}
-	if e.templates.isFull() {
-		e.forgetGuesses()
-	}
-	if t, ok := e.templates.add(number, e.shape); ok {
+	if t := e.templates.of(number, e.shape); t.number != 0 {
 		set, tag := e.guesses.of(s)
 		copy(set[1:], set[:])
 		set[0] = guess{tag: tag, template: t}
 	}
 }
 
-func (e *Encoder) forgetGuesses() {
-	t := &e.templates
-	e.guesses, t.runs, t.words, t.holes = guesses{}, t.runs[:0], t.words[:0], t.holes[:0]
-}
-
 // writeSignature returns that of the write at an offset, and the deadline of its head.
+// It takes in the first bytes of the change, of the answer's results and of the head, as lengths alone leave many shapes alike.
 func writeSignature(in []byte, at int) (_ signature, deadline uint64) {
 	_, at = stringAt(in, at)
-	if at += fixedSize; at > len(in) {
+	change := at + fixedSize
+	if change > len(in) {
 		return ofWrite, 0
 	}
-	change := int(in[at-1])
-	answer, keyAt := stringAt(in, at+change+fixedSize)
+	changeSize := int(in[change-1])
+	answer, keyAt := stringAt(in, change+changeSize+fixedSize)
 	_, at = stringAt(in, keyAt)
 	head, events := stringAt(in, at)
 	count, at := varint(in, events)
@@ -93,6 +88,15 @@ func writeSignature(in []byte, at int) (_ signature, deadline uint64) {
 	if at == unknown {
 		return ofWrite, 0
 	}
-	lengths := change | (keyAt-answer)<<8 | (events-head)<<16 | int(count)<<24
-	return ofWrite.with(lengths<<1 | min(len(in)-at, 1)), deadlineOf(in[head:events])
+	s := signature(changeSize|(keyAt-answer)<<8|(events-head)<<16|int(count)<<24)<<1 | signature(min(len(in)-at, 1))
+	if changeSize > 0 {
+		s ^= signature(in[change]) << 32
+	}
+	if size := answer + outcomeSize + 1; size < keyAt && in[size-1] == resultTag {
+		s ^= signature(in[size]) << 40
+	}
+	if deadline = deadlineOf(in[head:events]); deadline != 0 {
+		head += 1 + fixedSize
+	}
+	return (ofWrite ^ s ^ signature(in[head])<<48).with(0), deadline
 }

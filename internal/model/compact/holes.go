@@ -92,12 +92,12 @@ func (e *Encoder) write() int {
 		e.step(seq, seq+seqSize, opSeq, 0)
 		e.out = appendSeq(e.out, in[seq:], e.time)
 	}
+	deadline := deadlineOf(in[head:events])
+	e.noteDeadline(deadline)
 	e.change(in[:fingerprint], change)
 	if binary.LittleEndian.Uint64(in[fingerprint:]) != 0 {
 		e.value(fingerprint, fingerprint+fixedSize, 0)
 	}
-	deadline := deadlineOf(in[head:events])
-	e.noteDeadline(deadline)
 	if entry.IsPrivate(in[client:seq]) { // The answer of a note is no answer, and may have times.
 		e.text(fingerprint+fixedSize, keyAt)
 	} else {
@@ -118,7 +118,7 @@ func (e *Encoder) write() int {
 
 // appendSeq appends the value of an opSeq.
 func appendSeq(buf, seq []byte, time uint64) []byte {
-	return binary.AppendVarint(buf, int64((binary.LittleEndian.Uint64(seq)-time)<<8)>>8)
+	return appendSigned(buf, int64((binary.LittleEndian.Uint64(seq)-time)<<8)>>8)
 }
 
 // change makes holes of the amounts that are added. Like the functions below, it takes the entry up to its part's end.
@@ -202,7 +202,7 @@ func (e *Encoder) appendKey(buf, in []byte, size int, prefix *place) []byte {
 	names := &e.dictionary.shapes
 	cut := int(prefix.to - prefix.from)
 	if 0 < cut && cut <= size && string(in[:cut]) == string(names.bytes[prefix.from:prefix.to]) {
-		buf = codec.AppendUint(buf, prefix.number)
+		buf = appendNumber(buf, int(prefix.number))
 	} else {
 		for cut = size; cut > 0 && in[cut-1] != '/' && in[cut-1] != ':'; {
 			cut--

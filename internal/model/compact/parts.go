@@ -32,23 +32,14 @@ func deadlineIn(answer []byte) uint64 {
 }
 
 func (e *Encoder) encodePart(buf, part []byte, kind signature, time, deadline uint64, makeHoles func()) []byte {
-	e.out, e.time = buf, time
-	s, guessed := kind, false
-	if size := fixedSize + len(part); size <= len(e.padded) {
-		// The first word of a template may begin before the part.
-		copy(e.padded[fixedSize:], part)
-		e.entry, e.done, s = e.padded[:size], fixedSize, partSignature(kind, part)
-		// Signatures may collide, and the shape of a write may leave bytes for another.
-		guessed = e.guess(s, deadline) && e.done == size
-	}
-	if !guessed {
-		e.entry, e.done, e.out, e.time = part, 0, buf, time
+	e.begin(buf, part, time)
+	// Signatures may collide, and the shape of a write may leave bytes for another.
+	if s := partSignature(kind, part); !e.guess(s, deadline) || e.done != len(part) {
+		e.done, e.out, e.time = 0, buf, time
 		e.beginShape()
 		e.noteDeadline(deadline)
 		makeHoles()
-		if number := e.endShape(len(part)); s != kind {
-			e.learn(s, number)
-		}
+		e.learn(s, deadline, e.endShape(len(part)))
 	}
 	buf, e.entry, e.out = e.out, nil, nil
 	return buf
@@ -96,5 +87,5 @@ func (d *Dictionary) Field(r *codec.Reader) []byte { return d.shapes.read(r) }
 
 // AppendDistance appends how far a number lies from another, in either direction.
 func AppendDistance(buf []byte, from, to uint64) []byte {
-	return binary.AppendVarint(buf, int64(to-from))
+	return appendSigned(buf, int64(to-from))
 }

@@ -3,191 +3,255 @@ package compact
 import (
 	"encoding/binary"
 	"slices"
-
-	"github.com/parcelwise/waybill/internal/base/codec"
 )
 
-// A template is a shape that is laid out for checking bytes against it, eight at a time. It has the shape's number,
-// and the index of its first run.
-type template struct{ number, run uint16 }
-
-// A run stands for neighbouring literals, opValues and opAgains, whose bytes lie at fixed offsets. Any other operation ends it.
-type run struct {
-	size uint16
-	// These bound its parts of the lists.
-	words, holes [2]uint16
-	op, argument byte
+// A template is a shape that is laid out for checking bytes against it with few branches. Its number is 0 if there is none.
+type template struct {
+	number, firstStep uint16
+	// leading has a bit for each of opClient, opSeq and opDeadline that begins the shape. Days is the argument of the last.
+	leading, days byte
 }
 
-// A word has eight bytes of a run, and a mask of those that are literal. A run's last word ends with the run.
-// So that word may overlap the one before, or begin before the run.
-type word struct{ bytes, mask uint64 }
+const (
+	leadingClient = 1 << iota
+	leadingSeq
+	leadingDeadline
+)
 
-// A hole is up to eight bytes of an opValue or an opAgain.
+// A step is a run, and the operation that follows it.
+type step struct {
+	run uint16
+	op  byte
+	// end is set in a template's last step, to the argument of its opEnd plus 1.
+	end byte
+}
+
+// noOperation is for a step that only has a run.
+const noOperation = opValue
+
+// A run stands for neighbouring literals and holes, whose bytes lie at fixed offsets. Shapes that have equal runs share them.
+type run struct {
+	// The masks pick the bytes that are literal.
+	words [runSize / fixedSize]struct{ bytes, mask uint64 }
+	holes [runHoles]hole
+	// count is that of the holes. timeEnd, unless it is 0, is the offset of an opTime.
+	size, count, timeEnd byte
+	_                    [64 - 3 - 5*runHoles]byte // A run fills three lines of the cache.
+}
+
+const runSize, runHoles = 64, 8
+
+// Slack is how many bytes beyond an entry the encoder reads, and ignores. It first copies an entry that lacks that spare capacity.
+const Slack = runSize + fixedSize
+
+// A hole is up to eight bytes of a run.
 type hole struct {
-	// at is the offset of a word that has the hole. Shifts by before and by beyond remove the word's other bytes.
-	at             int16
-	before, beyond byte
+	// A shift by beyond removes the other bytes of the word at that offset.
+	at, beyond byte
 	// kept is how many bytes go to the values. The hole's bytes go to a register, and must equal those of the register like.
 	kept, register, like byte
 }
 
-// Each repeatable value has two registers, as a varint may have ten bytes. All other holes share the last register.
-const registers, spareRegister = 4 * maxRepeatable, 4*maxRepeatable - 1
+// Each repeatable value has two registers, as a varint may have ten bytes. These follow those.
+const (
+	fixedDeadline = 2*maxRepeatable + iota
+	varintDeadline
+	spareRegister
+)
 
-// templates has the parts of an encoder's templates, end to end.
+// templates has the parts of an encoder's templates.
 type templates struct {
-	runs  []run
-	words []word
-	holes []hole
+	// byShape is indexed by a shape's number.
+	byShape []template
+	steps   []step
+	runs    []run
+	// numbers has the index of each run.
+	numbers map[run]uint16
 
-	registers [registers]uint64
+	registers [256]uint64
 }
 
-// isFull leaves room for the largest shape, in indexes of 16 bits.
-func (ts *templates) isFull() bool { return len(ts.runs)+len(ts.words)+len(ts.holes) > 16<<10 }
+// These bound the templates' memory. Any further shapes are found the slow way.
+const maxRuns, maxSteps = 1024, 16 << 10
 
-// add refuses a shape that has an opBytes, as nothing shows where those bytes end.
-func (ts *templates) add(number int, shape []byte) (_ template, ok bool) {
-	var (
-		bytesRoom, maskRoom [maxNameSize]byte
-		sizes               [maxRepeatable]int
-		values              int
-	)
-	t := template{uint16(number), uint16(len(ts.runs))}
-	// Both begin with the eight bytes before the run.
-	bytes, mask, firstHole := bytesRoom[:fixedSize], maskRoom[:fixedSize], len(ts.holes)
-	addHoles := func(size int, kept bool, value int) {
-		for part := 0; size > 0; part, size = part+1, size-fixedSize {
-			n := min(size, fixedSize)
-			h := hole{at: int16(len(bytes) - fixedSize), beyond: byte(64 - 8*n), register: spareRegister, like: spareRegister}
-			if value < maxRepeatable {
-				h.like = byte(2*value + part)
-			}
-			if kept {
-				h.kept, h.register = byte(n), h.like
-			}
-			ts.holes, bytes, mask = append(ts.holes, h), append(bytes, make([]byte, n)...), append(mask, make([]byte, n)...)
+func (ts *templates) reset() {
+	if ts.numbers == nil {
+		ts.numbers = make(map[run]uint16)
+	}
+	clear(ts.numbers)
+	ts.byShape, ts.steps, ts.runs = ts.byShape[:0], ts.steps[:0], ts.runs[:0]
+}
+
+// of returns the template of a shape of the dictionary.
+func (ts *templates) of(number int, shape []byte) template {
+	if lacking := number + 1 - len(ts.byShape); lacking > 0 {
+		ts.byShape = append(ts.byShape, make([]template, lacking)...)
+	}
+	t := &ts.byShape[number]
+	if first := len(ts.steps); t.number == 0 && first < maxSteps && len(ts.runs) < maxRuns {
+		if *t = (template{uint16(number), uint16(first), 0, 0}); !ts.layOut(t, shape) {
+			*t, ts.steps = template{}, ts.steps[:first]
 		}
 	}
-	for len(shape) > 0 {
+	return *t
+}
+
+// layOut adds a template's steps. It refuses a shape that has an opBytes, as nothing shows where those bytes end.
+func (ts *templates) layOut(t *template, shape []byte) (ok bool) {
+	for bit, op := range [...]byte{opClient, opSeq, opDeadline} {
+		if shape[0] == 0 && shape[1] == op {
+			t.leading, t.days, shape = t.leading|1<<bit, shape[2], shape[3:]
+		}
+	}
+	var (
+		r      run
+		sizes  [maxRepeatable]int
+		values int
+	)
+	endRun := func(op byte) {
+		ts.steps, r = append(ts.steps, step{run: ts.share(&r), op: op}), run{}
+	}
+	addHole := func(size int, kept bool, like byte) {
+		if r.size >= runSize || r.count == runHoles {
+			endRun(noOperation)
+		}
+		h := hole{at: r.size, beyond: byte(64 - 8*size), register: spareRegister, like: like}
+		if kept {
+			h.kept, h.register = byte(size), like
+		}
+		r.holes[r.count], r.count, r.size = h, r.count+1, r.size+byte(size)
+	}
+	addValue := func(size int, kept bool, value int) {
+		for part := 0; size > 0; part, size = part+1, size-fixedSize {
+			like := byte(spareRegister)
+			if value < maxRepeatable {
+				like = byte(2*value + part)
+			}
+			addHole(min(size, fixedSize), kept, like)
+		}
+	}
+	for {
 		size := int(shape[0])
 		op, argument := shape[size+1], shape[size+2]
 		for _, b := range shape[1 : size+1] {
-			bytes, mask = append(bytes, b), append(mask, 0xff)
+			if r.size >= runSize {
+				endRun(noOperation)
+			}
+			w, shift := &r.words[r.size/fixedSize], r.size%fixedSize*8
+			w.bytes, w.mask, r.size = w.bytes|uint64(b)<<shift, w.mask|0xff<<shift, r.size+1
 		}
 		switch shape = shape[size+3:]; {
-		case op == opBytes || op == opValue && argument > 2*fixedSize:
-			return t, false
-		case op == opValue:
-			if addHoles(int(argument), true, values); values < maxRepeatable {
+		case op == opValue && argument <= 2*fixedSize:
+			if addValue(int(argument), true, values); values < maxRepeatable {
 				sizes[values], values = int(argument), values+1
 			}
 		case op == opAgain:
-			addHoles(sizes[argument], false, int(argument))
-		default:
-			ts.addRun(bytes, mask, firstHole, op, argument)
-			bytes, mask, firstHole = bytes[:fixedSize], mask[:fixedSize], len(ts.holes)
-		}
-	}
-	return t, true
-}
-
-func (ts *templates) addRun(bytes, mask []byte, firstHole int, op, argument byte) {
-	size, firstWord := len(bytes)-fixedSize, len(ts.words)
-	last := size - fixedSize
-	for at := 0; at < size; at += fixedSize {
-		from := fixedSize + min(at, last)
-		ts.words = append(ts.words, word{load(bytes, from), load(mask, from)})
-	}
-	for i := firstHole; i < len(ts.holes); i++ {
-		h := &ts.holes[i]
-		h.at, h.before = min(h.at, int16(last)), byte(8*max(int(h.at)-last, 0))
-	}
-	words, holes := [2]uint16{uint16(firstWord), uint16(len(ts.words))}, [2]uint16{uint16(firstHole), uint16(len(ts.holes))}
-	ts.runs = append(ts.runs, run{uint16(size), words, holes, op, argument})
-}
-
-func load(in []byte, at int) uint64 { return binary.LittleEndian.Uint64(in[at : at+fixedSize]) }
-
-// match reports whether a run's bytes lie at an offset, and appends their values. It may overwrite more of out's spare capacity.
-func (ts *templates) match(out, in []byte, at int, r *run) (_ []byte, ok bool) {
-	last := at + int(r.size) - fixedSize
-	if last < 0 || last+fixedSize > len(in) {
-		return out, false
-	}
-	differ := uint64(0)
-	for i, w := range ts.words[r.words[0]:r.words[1]] {
-		differ |= (load(in, min(at+fixedSize*i, last)) ^ w.bytes) & w.mask
-	}
-	holes := ts.holes[r.holes[0]:r.holes[1]]
-	out = slices.Grow(out, fixedSize*len(holes))
-	end := len(out)
-	for i := range holes {
-		h := &holes[i]
-		value := load(in, at+int(h.at)) >> (h.before % 64)
-		ts.registers[h.register%registers] = value
-		differ |= (value ^ ts.registers[h.like%registers]) << (h.beyond % 64)
-		binary.LittleEndian.PutUint64(out[end:end+fixedSize], value)
-		end += int(h.kept)
-	}
-	return out[:end], differ == 0
-}
-
-// follow is the reverse of Dictionary.DecodePart, for one shape. It writes nothing unless all the shape's bytes match, though it may give numbers to names.
-func (e *Encoder) follow(g *guess, deadline uint64) (ok bool) {
-	in, at, time, out := e.entry, e.done, e.time, codec.AppendUint(e.out, g.number)
-	for next := g.run; ; next++ {
-		r := &e.templates.runs[next]
-		if r.size > 0 {
-			if out, ok = e.templates.match(out, in, at, r); !ok {
-				return false
+			addValue(sizes[argument], false, int(argument))
+		case op == opDeadlineFixed && t.leading&leadingDeadline != 0:
+			addHole(fixedSize, false, fixedDeadline)
+		case op == opDeadlineVarint && t.leading&leadingDeadline != 0:
+			addHole(fixedSize, false, varintDeadline)
+		case op == opTime && r.size >= fixedSize:
+			r.timeEnd = r.size
+		case op == opText || op == opKey:
+			endRun(op)
+		case op == opEnd:
+			if r.size > 0 || len(ts.steps) == int(t.firstStep) {
+				endRun(noOperation)
 			}
-			at += int(r.size)
-		}
-		switch rest := len(in) - at; r.op {
-		case opEnd:
-			if ok = (r.argument == 0) == (rest == 0); ok {
-				e.out, e.done, e.time = out, at, time
-			}
-			return ok
-		case opText, opClient, opKey:
-			from, to := stringAt(in, at)
-			switch {
-			case to == unknown:
-				return false
-			case r.op == opText:
-				out = append(out, in[at:to]...)
-			case r.op == opClient:
-				out = e.AppendClient(out, in[from:to])
-			default:
-				out = e.appendKey(out, in[from:], to-from, &g.prefix)
-			}
-			at = to
-		case opTime:
-			time = load(in, at-fixedSize)
-		case opSeq:
-			if rest < fixedSize {
-				return false
-			}
-			out, at = appendSeq(out, in[at:], time), at+seqSize
-		case opDeadline:
-			if daysTo(deadline, time) != uint64(r.argument) {
-				return false
-			}
-			out = AppendDistance(out, time+uint64(r.argument)*day, deadline)
-		case opDeadlineFixed:
-			if rest < fixedSize || load(in, at) != deadline {
-				return false
-			}
-			at += fixedSize
-		case opDeadlineVarint:
-			var n uint64
-			if n, at = varint(in, at); at == unknown || n != deadline {
-				return false
-			}
+			ts.steps[len(ts.steps)-1].end = argument + 1
+			return true
 		default:
 			return false
 		}
 	}
 }
+
+// share returns the index of a run, which it adds unless there is an equal one.
+func (ts *templates) share(r *run) uint16 {
+	number, ok := ts.numbers[*r]
+	if !ok {
+		number, ts.runs = uint16(len(ts.runs)), append(ts.runs, *r)
+		ts.numbers[*r] = number
+	}
+	return number
+}
+
+func load(in []byte, at int) uint64 { return binary.LittleEndian.Uint64(in[at : at+fixedSize]) }
+
+// match reports whether in begins with a run's bytes. It puts their values in out, and returns the size of those.
+func (ts *templates) match(out, in *[Slack]byte, r *run) (size int, ok bool) {
+	w := &r.words
+	differ := (load(in[:], 0)^w[0].bytes)&w[0].mask | (load(in[:], 8)^w[1].bytes)&w[1].mask |
+		(load(in[:], 16)^w[2].bytes)&w[2].mask | (load(in[:], 24)^w[3].bytes)&w[3].mask |
+		(load(in[:], 32)^w[4].bytes)&w[4].mask | (load(in[:], 40)^w[5].bytes)&w[5].mask |
+		(load(in[:], 48)^w[6].bytes)&w[6].mask | (load(in[:], 56)^w[7].bytes)&w[7].mask
+	for i := range r.holes[:r.count] {
+		h := &r.holes[i]
+		value := load(in[:], int(h.at%runSize))
+		ts.registers[h.register] = value
+		differ |= (value ^ ts.registers[h.like]) << (h.beyond % 64)
+		binary.LittleEndian.PutUint64(out[size&(runSize-1):], value)
+		size += int(h.kept)
+	}
+	return size, differ == 0
+}
+
+// follow is the reverse of Dictionary.DecodePart, for one shape. It writes nothing unless all the shape's bytes match, though it may give numbers to names.
+func (e *Encoder) follow(g *guess, deadline uint64) bool {
+	ts, in, at, time, out := &e.templates, e.entry, e.done, e.time, appendNumber(e.out, int(g.number))
+	if g.leading&leadingClient != 0 {
+		from, to := stringAt(in, at)
+		if to == unknown {
+			return false
+		}
+		out, at = e.AppendClient(out, in[from:to]), to
+	}
+	if g.leading&leadingSeq != 0 {
+		if len(in)-at < fixedSize {
+			return false
+		}
+		out, at = appendSeq(out, in[at:], time), at+seqSize
+	}
+	if g.leading&leadingDeadline != 0 {
+		if !isUsual(deadline) || daysTo(deadline, time) != uint64(g.days) {
+			return false
+		}
+		out = AppendDistance(out, time+uint64(g.days)*day, deadline)
+		ts.registers[fixedDeadline], ts.registers[varintDeadline] = deadline, spread(deadline)|continued>>8
+	}
+	for next := int(g.firstStep); ; next++ {
+		s := ts.steps[next]
+		r, end := &ts.runs[s.run], len(out)
+		out = slices.Grow(out, Slack)
+		size, ok := ts.match((*[Slack]byte)(out[end:end+Slack]), (*[Slack]byte)(in[at:at+Slack]), r)
+		if !ok || int(r.size) > len(in)-at {
+			return false
+		}
+		if r.timeEnd != 0 {
+			time = load(in, at+int(r.timeEnd)-fixedSize)
+		}
+		if out, at = out[:end+size], at+int(r.size); s.op != noOperation {
+			from, to := stringAt(in, at)
+			switch {
+			case to == unknown:
+				return false
+			case s.op == opText:
+				out = append(out, in[at:to]...)
+			default:
+				out = e.appendKey(out, in[from:cap(in)], to-from, &g.prefix)
+			}
+			at = to
+		}
+		if s.end != 0 {
+			if int(s.end-1) != min(len(in)-at, 1) {
+				return false
+			}
+			e.out, e.done, e.time = out, at, time
+			return true
+		}
+	}
+}
+
+// isUsual reports whether a deadline's varint has eight bytes, which holds from the year 1988 to 4253. Templates take no other.
+func isUsual(deadline uint64) bool { return 1<<49 <= deadline && deadline < 1<<56 }
