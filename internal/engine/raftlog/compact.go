@@ -61,7 +61,7 @@ type coder struct {
 	// expectsMany is set from a call of Expect until the next entry.
 	expectsMany bool
 
-	names, stored, scratch []byte
+	names, start, scratch []byte
 }
 
 // NewDictionary makes the next record depend on no earlier one, so that recovery may start there. The batch must be empty.
@@ -186,11 +186,12 @@ func (b *Batch) endCoded() (stored []byte, _ locator, plainSize int) {
 	}
 	c := &b.coder
 	c.names = c.encoder.AppendNames(c.names[:0])
-	stored = codec.AppendBytes(codec.AppendBool(codec.AppendUint(append(c.stored[:0], itemCompact), b.Lane), !c.begun), c.names)
-	c.header, plainSize = piecesAt(len(stored)), c.plainSize
-	stored = append(stored, c.pieces...)
-	if c.begun, c.pieces, c.plainSize, c.stored = true, c.pieces[:0], 0, stored; cap(stored) > maxUnused {
-		c.pieces, c.stored = nil, nil
+	c.start = codec.AppendBytes(codec.AppendBool(codec.AppendUint(append(c.start[:0], itemCompact), b.Lane), !c.begun), c.names)
+	c.header, plainSize = piecesAt(len(c.start)), c.plainSize
+	// To move the pieces within the cache costs less than to copy them to another buffer.
+	stored = slices.Insert(c.pieces, 0, c.start...)
+	if c.begun, c.pieces, c.plainSize = true, stored[:0], 0; cap(stored) > maxUnused {
+		c.pieces = nil
 	}
 	return stored, &c.header, plainSize
 }
