@@ -160,6 +160,7 @@ func (l *Log) Prefetch(shard uint32) {
 	k, slot := l.trackOf(shard)
 	prefetch.ObjectToChange(&k.active.chains[slot])
 	prefetch.After(k.active.open, prefetchSize)
+	prefetch.Next(k.active.records)
 }
 
 // Last returns a replica's generation and last index, or zeros.

@@ -13,8 +13,8 @@ import (
 const (
 	chunkBits = 16
 	chunkSize = 1 << chunkBits
-	// A record is the spot of its shard's record before, the shard's slot, and then the entry as a block has it.
-	recordHeader = 8
+	// A record is the spot of its shard's record before, and then the entry as a block has it.
+	recordHeader = 4
 	// prefetchSize is how much of a chunk is fetched for the next record.
 	prefetchSize = 384
 )
@@ -29,9 +29,10 @@ type tape struct {
 	open []byte
 	// chains are by slot.
 	chains []chain
-	// Readers use chunks without a lock. So how much is used of each but the last stands apart.
+	// Readers use chunks without a lock.
 	chunks [][]byte
-	used   []int
+	// records lists them all in their order, so that a checkpoint can group them without reading the chunks twice.
+	records []record
 
 	// source is the dictionary of all the entries, or nil if they are plain. It may still grow, so readers use the copy in names.
 	source *compact.Dictionary
@@ -40,6 +41,11 @@ type tape struct {
 
 // A spot is a chunk's number, and then an offset in it. A record that fits no chunk has a larger one to itself.
 type spot uint32
+
+type record struct {
+	slot uint32
+	at   spot
+}
 
 // A chain is one shard's records. Size is the bytes of their entries.
 type chain struct {
@@ -53,7 +59,7 @@ func (t *tape) add(slot uint32, term uint64, first byte, data []byte) {
 		t.addChunk(most)
 	}
 	c, n, offset := &t.chains[slot], len(t.chunks)-1, len(t.open)
-	buf := order.AppendUint32(order.AppendUint32(t.open, uint32(c.last)), slot)
+	buf := order.AppendUint32(t.open, uint32(c.last))
 	buf = codec.AppendUint(codec.AppendUint(buf, term), 1+len(data))
 	buf = append(append(buf, first), data...)
 	t.open = buf
@@ -62,6 +68,7 @@ func (t *tape) add(slot uint32, term uint64, first byte, data []byte) {
 	if c.last = spot(n<<chunkBits | offset); c.count == 0 {
 		c.first = c.last
 	}
+	t.records = append(t.records, record{slot, c.last})
 	c.count, c.size = c.count+1, c.size+uint32(len(buf)-offset-recordHeader)
 }
 
@@ -73,9 +80,6 @@ func (t *tape) mustBeIn(dictionary *compact.Dictionary) {
 }
 
 func (t *tape) addChunk(size int) {
-	if t.open != nil {
-		t.used = append(t.used, len(t.open))
-	}
 	if size > chunkSize {
 		t.open = make([]byte, 0, size)
 	} else {
@@ -134,16 +138,10 @@ func (t *tape) deal(space *[]spot) [][]spot {
 	for slot, c := range t.chains {
 		spots[slot], rest = rest[:0:c.count], rest[c.count:]
 	}
-	for n, used := range append(t.used, len(t.open)) {
-		for offset := 0; offset < used; {
-			chunk := t.chunks[n]
-			slot, at := order.Uint32(chunk[offset+4:]), spot(n<<chunkBits|offset)
-			// Records before the chain's first are of a replica that has been replaced.
-			if c := &t.chains[slot]; c.count > 0 && at >= c.first {
-				spots[slot] = append(spots[slot], at)
-			}
-			_, size := firstEntry(chunk[offset+recordHeader:], 0)
-			offset += recordHeader + size
+	for _, r := range t.records {
+		// Records before the chain's first are of a replica that has been replaced.
+		if c := &t.chains[r.slot]; c.count > 0 && r.at >= c.first {
+			spots[r.slot] = append(spots[r.slot], r.at)
 		}
 	}
 	return spots
@@ -169,6 +167,9 @@ func (t *tape) empty() {
 			spareChunks.Put((*[chunkSize]byte)(chunk))
 		}
 	}
-	*t = tape{chains: t.chains}
+	if len(t.records) < cap(t.records)/8 { // A burst leaves nothing behind.
+		t.records = nil
+	}
+	*t = tape{chains: t.chains, records: t.records[:0]}
 	clear(t.chains)
 }
