@@ -227,14 +227,12 @@ func (b *batch) addEvents(record point) {
 		b.sortEvents()
 	}
 	if b.file != nil && len(b.events) > 0 {
-		b.file.moveTo(record)
+		b.file.addEvents(record, b.events, b.lender)
 	}
 	for i := range b.events {
 		if e := &b.events[i]; b.file == nil {
 			b.rows.events.addEvent(e)
 		} else {
-			b.file.addEvent(e)
-			b.lender.add(e)
 			b.inherited.addBefore(e, &b.rows.events)
 			b.rows.events.addPointer(e.field, e.position, pointer{b.file.highest, 1})
 		}

@@ -11,11 +11,6 @@ import (
 // In a plain pack they follow the head as one string, after an empty key. A head carries all that its segment has of
 // the record's stretches, or none. Those of a record with events in the tree, or with very many pointers, lie in the table of events.
 
-// appendCarried follows a head. The stretches have empty keys.
-func appendCarried(pack, stretches []byte) []byte {
-	return codec.AppendBytes(append(pack, 0), stretches)
-}
-
 // appendAsPack makes a pack of events of what a head carries. Only its first stretch has the key.
 func (h *head) appendAsPack(buf []byte) []byte {
 	return append(codec.AppendBytes(buf, h.key), h.stretches[1:]...)

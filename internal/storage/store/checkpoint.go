@@ -50,7 +50,8 @@ func (s *Store) checkpoint(frozen *tape, c state.Checkpoint, summaries map[uint3
 	shards, b := frozen.shards(), s.newBatch()
 	if c.Formats.Uses(cluster.Format9) {
 		origin := s.lastNumber.Add(1)
-		b.rows.events.headsCarry, b.rows.events.files = true, b.view.files
+		b.rows.events.headsCarry = true
+		b.rows.events.joinPointersInto(b.view.files)
 		if b.file = s.newRunWriter(origin, origin, 0); c.Borrow != nil {
 			b.lender = s.newLender(b.file, c.Borrow)
 		}

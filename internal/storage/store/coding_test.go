@@ -287,3 +287,39 @@ func TestFormat8HasNoCodedTables(t *testing.T) {
 		}
 	}
 }
+
+// appendCarried follows a head in a plain pack. The stretches have empty keys.
+func appendCarried(pack, stretches []byte) []byte {
+	return codec.AppendBytes(append(pack, 0), stretches)
+}
+
+// encode gives an encoder the items of a plain pack, as their writer would.
+func (e *packEncoder) encode(kind packKind, last, plain []byte) []byte {
+	if kind == eventsPack {
+		return e.encodeEvents(last, plain)
+	}
+	e.begin(kind)
+	var (
+		next record
+		h    head
+		s    stretch
+	)
+	for r := codec.NewReader(plain); r.More(); {
+		if kind == recordsPack {
+			follows := r.Peek() != 0
+			next.readNext(&r)
+			e.addRecord(&next, follows)
+			continue
+		}
+		before := h.key
+		h.read(&r)
+		e.addKey(before, h.key)
+		e.addValue(h.value, fields.ExpiresAt(h.value))
+		for carried := codec.NewReader(h.stretches); carried.More(); {
+			carried.Bytes()
+			s.read(&carried)
+			e.addStretch(&s)
+		}
+	}
+	return e.end(last)
+}

@@ -31,6 +31,7 @@ func newPackDecoder() *packDecoder { return packDecoders.Get().(*packDecoder) }
 func (d *packDecoder) release() {
 	if d != nil {
 		d.coded.Reset(nil)
+		d.dictionary = nil
 		packDecoders.Put(d)
 	}
 }
@@ -142,18 +143,27 @@ func (d *packDecoder) addHead() {
 	}
 }
 
-func (d *packDecoder) appendStretch(buf, key []byte, r *codec.Reader) []byte {
-	s := stretch{field: d.dictionary.Field(r)}
+// readStretch takes all of a stretch but its events, and reports whether those follow.
+func readStretch(s *stretch, r *codec.Reader, dictionary *compact.Dictionary, origin uint64) (hasEvents bool) {
+	s.field = dictionary.Field(r)
 	both := r.Uint()
-	s.count, s.first = both>>stretchKindBits, r.Uint()
+	s.count, s.first, s.origin, s.events = both>>stretchKindBits, r.Uint(), 0, nil
 	switch both & (1<<stretchKindBits - 1) {
 	case ofOnePointer:
-		s.origin = d.origin + compact.ReadDistance(r)
+		s.origin = origin + compact.ReadDistance(r)
 	case ofPointers:
-		s.origin, s.events = d.origin+compact.ReadDistance(r), r.Bytes()
+		s.origin, s.events = origin+compact.ReadDistance(r), r.Bytes()
 	case ofCuts:
 		s.events = r.Bytes()
 	default:
+		return true
+	}
+	return false
+}
+
+func (d *packDecoder) appendStretch(buf, key []byte, r *codec.Reader) []byte {
+	var s stretch
+	if readStretch(&s, r, d.dictionary, d.origin) {
 		// The stretch ends with a byte for the size of its events, which usually takes two.
 		buf = append(s.appendTo(buf, key), 0)
 		start := len(buf)

@@ -8,11 +8,10 @@ import (
 
 	"github.com/parcelwise/waybill/internal/base/codec"
 	"github.com/parcelwise/waybill/internal/model/compact"
-	fields "github.com/parcelwise/waybill/internal/model/record"
 )
 
-// From format 9 on, a pack is coded just before it goes to its table, and decoded when it is read (decode.go).
-// All other code sees plain packs, and all sizes and weights count plain bytes. A table is coded if it has a dictionary.
+// From format 9 on, items are coded as they are packed, and decoded to plain packs when they are read (decode.go).
+// All sizes and weights count plain bytes. A table is coded if it has a dictionary.
 // A coded pack needs that dictionary and its own last key, and no other pack. journal/coded-tables.md has the design.
 //
 //	pack      its kind; for heads, a time and an origin that distances are taken from; items
@@ -51,7 +50,10 @@ type packEncoder struct {
 	names  compact.Names
 	kind   packKind
 	bases
-	coded, items []byte
+	// items lacks the key of the first, which is coded after the pack's last key and so must wait for the end.
+	firstKey, items, coded []byte
+	// headAt is where the open head's value starts in items, or 0.
+	headAt int
 	// field is that of the pack's last stretch, and fieldNumber its coding. One byte is always a number in the dictionary.
 	field, fieldNumber []byte
 	// stem is the start of the pack's last client that had no number.
@@ -66,51 +68,81 @@ var packEncoders = sync.Pool{New: func() any {
 	return &packEncoder{shapes: shapes, names: shapes}
 }}
 
-// encode takes a plain pack and its last key. The result is good until the next call.
-func (e *packEncoder) encode(kind packKind, last, plain []byte) []byte {
-	r, key := codec.NewReader(plain), last[slotSize:]
-	e.kind, e.bases, e.coded = kind, bases{}, append(e.coded[:0], byte(kind))
-	e.fieldNumber, e.stem = e.fieldNumber[:0], nil
-	switch kind {
-	case headsPack:
-		e.items = e.appendHeads(e.items[:0], key, &r)
-		e.coded = append(codec.AppendUints(e.coded, e.time, e.origin), e.items...)
-	case eventsPack:
-		for r.More() {
-			next := r.Bytes()
-			e.coded, key = e.appendStretch(appendKey(e.coded, key, next), &r), next
-		}
-	case recordsPack:
-		e.coded = e.appendRecords(e.coded, &r)
+// begin starts a pack.
+func (e *packEncoder) begin(kind packKind) {
+	e.kind, e.bases, e.headAt = kind, bases{}, 0
+	e.items, e.fieldNumber, e.stem = e.items[:0], e.fieldNumber[:0], e.stem[:0]
+}
+
+// end takes the pack's last key, and returns the pack. That ends with items, and is good until the next call.
+func (e *packEncoder) end(last []byte) []byte {
+	e.endHead()
+	if e.coded = append(e.coded[:0], byte(e.kind)); e.kind == headsPack {
+		e.coded = codec.AppendUints(e.coded, e.time, e.origin)
 	}
-	if r.Err() != nil {
-		panic("store: a pack is malformed before it is written")
+	if e.kind != recordsPack {
+		e.coded = appendKey(e.coded, last[slotSize:], e.firstKey)
 	}
+	e.coded = append(e.coded, e.items...)
 	return e.coded
 }
 
-func (e *packEncoder) appendHeads(buf, key []byte, r *codec.Reader) []byte {
-	var h head
-	for r.More() {
-		if h.read(r); e.time == 0 {
-			e.time = fields.ExpiresAt(h.value)
+// encodeEvents codes a whole plain pack of events.
+func (e *packEncoder) encodeEvents(last, plain []byte) []byte {
+	e.begin(eventsPack)
+	var (
+		s      stretch
+		before []byte
+	)
+	for r := codec.NewReader(plain); r.More(); {
+		key := r.Bytes()
+		if s.read(&r); r.Err() != nil {
+			panic(malformedPack)
 		}
-		buf, key = append(appendKey(buf, key, h.key), 0), h.key
-		start := len(buf)
-		buf = e.shapes.EncodeHead(buf, h.value, e.time)
-		for carried := codec.NewReader(h.stretches); carried.More(); {
-			carried.Bytes()
-			buf = e.appendStretch(buf, &carried)
-		}
-		buf = putSize(buf, start, 1)
+		e.addKey(before, key)
+		e.addStretch(&s)
+		before = key
 	}
-	return buf
+	return e.end(last)
 }
 
-// appendStretch takes one from r, which has just passed its key.
-func (e *packEncoder) appendStretch(buf []byte, r *codec.Reader) []byte {
-	var s stretch
-	s.read(r)
+const malformedPack = "store: a pack is malformed before it is written"
+
+// addKey starts a head, or a stretch in a pack of events. It takes the key of the item before.
+func (e *packEncoder) addKey(before, key []byte) {
+	if e.endHead(); len(e.items) == 0 {
+		e.firstKey = append(e.firstKey[:0], key...)
+	} else {
+		e.items = appendKey(e.items, before, key)
+	}
+}
+
+// addValue follows the key of a head. The stretches that it carries come next.
+func (e *packEncoder) addValue(value []byte, deadline uint64) {
+	e.beginHead(deadline)
+	e.items = e.shapes.EncodeHead(e.items, value, e.time)
+}
+
+// addCodedValue is addValue for one from another table.
+func (e *packEncoder) addCodedValue(value *compact.CodedHead) {
+	e.beginHead(value.Deadline)
+	e.items = e.shapes.RecodeHead(e.items, value, e.time)
+}
+
+func (e *packEncoder) beginHead(deadline uint64) {
+	if e.items = append(e.items, 0); e.time == 0 {
+		e.time = deadline
+	}
+	e.headAt = len(e.items)
+}
+
+func (e *packEncoder) endHead() {
+	if e.headAt > 0 {
+		e.items, e.headAt = putSize(e.items, e.headAt, 1), 0
+	}
+}
+
+func (e *packEncoder) addStretch(s *stretch) {
 	kind := uint64(ofEvents)
 	switch {
 	case len(s.field) == 0:
@@ -120,20 +152,42 @@ func (e *packEncoder) appendStretch(buf []byte, r *codec.Reader) []byte {
 	case s.isPointer():
 		kind = ofPointers
 	}
-	buf = codec.AppendUint(codec.AppendUint(e.appendField(buf, s.field), s.count<<stretchKindBits|kind), s.first)
-	if kind == ofEvents {
-		return e.appendEvents(buf, &s, r)
+	if e.beginStretch(s, kind); kind == ofEvents {
+		e.addEventsOf(s)
+		return
 	}
 	if kind != ofCuts {
 		if e.origin == 0 && e.kind == headsPack {
 			e.origin = s.origin
 		}
-		buf = compact.AppendDistance(buf, e.origin, s.origin)
+		e.items = compact.AppendDistance(e.items, e.origin, s.origin)
 	}
 	if kind != ofOnePointer {
-		buf = codec.AppendBytes(buf, s.events)
+		e.items = codec.AppendBytes(e.items, s.events)
 	}
-	return buf
+}
+
+// beginStretch does not look at the stretch's events.
+func (e *packEncoder) beginStretch(s *stretch, kind uint64) {
+	e.items = codec.AppendUint(codec.AppendUint(e.appendField(e.items, s.field), s.count<<stretchKindBits|kind), s.first)
+}
+
+func (e *packEncoder) addEventsOf(s *stretch) {
+	var next event
+	r := codec.NewReader(s.events)
+	for range s.count {
+		next.read(&r)
+		e.addEvent(&next)
+	}
+	if r.More() || r.Err() != nil {
+		panic(malformedPack)
+	}
+}
+
+// addEvent leaves the text at the end of items.
+func (e *packEncoder) addEvent(next *event) {
+	e.items = codec.AppendBytes(compact.AppendDistance(e.appendClient(e.items, next.client), e.seq, next.seq), next.text)
+	e.seq = next.seq
 }
 
 // appendClient codes one that has no number as two keys, since the libraries end a name with a slash and random digits.
@@ -143,7 +197,8 @@ func (e *packEncoder) appendClient(buf, client []byte) []byte {
 		return buf
 	}
 	stem := client[:bytes.LastIndexByte(client, '/')+1]
-	buf, e.stem = appendKey(appendKey(buf[:start+1], e.stem, stem), nil, client[len(stem):]), stem
+	buf = appendKey(appendKey(buf[:start+1], e.stem, stem), nil, client[len(stem):])
+	e.stem = append(e.stem[:0], stem...)
 	return buf
 }
 
@@ -153,21 +208,7 @@ func (e *packEncoder) appendField(buf, field []byte) []byte {
 	}
 	start := len(buf)
 	buf = e.names.AppendField(buf, field)
-	e.field, e.fieldNumber = field, append(e.fieldNumber[:0], buf[start:]...)
-	return buf
-}
-
-// appendEvents makes the pack fail if the stretch has other bytes than its count says.
-func (e *packEncoder) appendEvents(buf []byte, s *stretch, pack *codec.Reader) []byte {
-	r := codec.NewReader(s.events)
-	for range s.count {
-		client, seq, text := r.Bytes(), r.Fixed(), r.Bytes()
-		buf = codec.AppendBytes(compact.AppendDistance(e.appendClient(buf, client), e.seq, seq), text)
-		e.seq = seq
-	}
-	if r.More() || r.Err() != nil {
-		pack.Fail()
-	}
+	e.field, e.fieldNumber = append(e.field[:0], field...), append(e.fieldNumber[:0], buf[start:]...)
 	return buf
 }
 
@@ -175,20 +216,16 @@ func (e *packEncoder) appendEvents(buf []byte, s *stretch, pack *codec.Reader) [
 // the distance with its sign. For a distance that is too long it is 0, and the whole seq follows.
 const longestStep = 1 << 61
 
-func (e *packEncoder) appendRecords(buf []byte, r *codec.Reader) []byte {
-	var next record
-	for r.More() {
-		changes := r.Peek() == 0
-		next.readNext(r)
-		switch step := next.seq - e.seq; {
-		case !changes && step < longestStep:
-			buf = codec.AppendUint(buf, step<<1)
-		case step+longestStep < 2*longestStep:
-			buf = e.appendClient(codec.AppendUint(buf, protowire.EncodeZigZag(int64(step))<<1|1), next.client)
-		default:
-			buf = e.appendClient(codec.AppendFixed(append(buf, 0), next.seq), next.client)
-		}
-		buf, e.seq = e.shapes.EncodeAnswer(codec.AppendFixed(buf, next.Fingerprint), next.Answer, next.seq), next.seq
+// addRecord is told whether the last record of the pack has the same client.
+func (e *packEncoder) addRecord(next *record, follows bool) {
+	buf := e.items
+	switch step := next.seq - e.seq; {
+	case follows && step < longestStep:
+		buf = codec.AppendUint(buf, step<<1)
+	case step+longestStep < 2*longestStep:
+		buf = e.appendClient(codec.AppendUint(buf, protowire.EncodeZigZag(int64(step))<<1|1), next.client)
+	default:
+		buf = e.appendClient(codec.AppendFixed(append(buf, 0), next.seq), next.client)
 	}
-	return buf
+	e.items, e.seq = e.shapes.EncodeAnswer(codec.AppendFixed(buf, next.Fingerprint), next.Answer, next.seq), next.seq
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 	"sort"
@@ -144,9 +145,33 @@ func (w *runWriter) moveTo(record point) {
 	w.beginRecord(point{record.slot, w.key})
 }
 
-func (w *runWriter) addEvent(e *event) {
-	w.stretchWriter.addEvent(e)
-	w.taken.items++
+// addEvents writes all of a record's events for a checkpoint. They are in order of field and position, and are copied only once.
+func (w *runWriter) addEvents(record point, events []event, l *lender) {
+	w.beginRecord(record)
+	w.taken.items += len(events)
+	for len(events) > 0 {
+		s, size := stretch{field: events[0].field, first: events[0].position, count: 1}, events[0].size()
+		for ; s.count < uint64(len(events)) && size < w.store.sizes.pack; s.count++ {
+			next := &events[s.count]
+			if next.position != s.first+s.count || !bytes.Equal(next.field, s.field) {
+				break
+			}
+			size += next.size()
+		}
+		size = w.beginItem(&s, size)
+		w.encoder.beginStretch(&s, ofEvents)
+		sampled := w.taken.hasSampleIn(size)
+		for i := range s.count {
+			e := &events[i]
+			w.encoder.addEvent(e)
+			if l.add(e, len(w.encoder.items)); sampled {
+				s.events = e.appendTo(s.events)
+			}
+		}
+		if events = events[s.count:]; sampled {
+			w.taken.nameSamples(record, &s, size)
+		}
+	}
 }
 
 func (w *runWriter) addStretch(s *stretch) {

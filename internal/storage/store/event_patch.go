@@ -109,7 +109,7 @@ func (p *filePatcher) nextPack() (slot, []byte, error) {
 	p.endStretch()
 	stored := p.pack
 	if p.names != nil && p.events > 0 {
-		stored = p.encoder.encode(eventsPack, p.last, p.pack)
+		stored = p.encoder.encodeEvents(p.last, p.pack)
 	}
 	if p.events < p.hadEvents {
 		p.patcher.Replace(p.first, p.last, stored)

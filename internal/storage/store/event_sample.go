@@ -31,6 +31,9 @@ func (s sample) isAmong(record sampledRecord, field []byte, first, count uint64)
 	return s.record() == record && uint64(uint32(s.seq-record.event(field, first).seq)) < count
 }
 
+// hasSampleIn reports whether a sample fell on the last so many bytes that were counted.
+func (c *censusTaker) hasSampleIn(size int) bool { return (len(c.samples)-1)*c.spacing >= c.size-size }
+
 // nameSamples completes the samples that fell on a stretch of events, which was counted last and took size bytes.
 func (c *censusTaker) nameSamples(record point, s *stretch, size int) {
 	for i := len(c.samples) - 1; i >= 0 && i*c.spacing >= c.size-size; i-- {

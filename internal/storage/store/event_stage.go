@@ -70,7 +70,7 @@ func (s *Store) newStraightWriter(slot slot) *straightWriter {
 	w := &straightWriter{rows: s.newRowWriter(bottomLevel), slot: slot}
 	w.rows.borders = &borders{weight: s.sizes.bottomSegment()}
 	w.rows.heads.options.Category, w.rows.events.options.Category = durable.Copies, durable.Copies
-	if s.inFormat9.Load() {
+	if w.rows.heads.kind != 0 {
 		w.runs, w.rows.events.headsCarry = map[uint64]*stagedRun{}, true
 	}
 	return w

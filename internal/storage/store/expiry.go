@@ -132,12 +132,12 @@ func (s *Store) search(shard uint32, a *agenda, now uint64, pause func() error) 
 		for len(segments) > 0 && segments[len(segments)-1].lowest > found.until.At {
 			segments = segments[:len(segments)-1]
 		}
-		return s.mergeRows(segments, step, headsOnly, func(h *row) error {
+		return s.mergeRows(segments, step, headsOnly, addedUp(func(h *row) error {
 			found.add(h.key, fields.ExpiresAt(h.value))
 			if heads++; heads%headsPerPause == 0 {
 				return pause()
 			}
 			return nil
-		})
+		}))
 	})
 }

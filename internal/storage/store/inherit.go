@@ -101,9 +101,6 @@ func (h *inheritance) addBefore(e *event, w *stretchWriter) {
 				continue
 			}
 		}
-		var pointers pointerList
-		for pointers.reset(&h.next); pointers.more(); {
-			w.addStretch(new(pointers.next()))
-		}
+		w.addPointers(&h.next)
 	}
 }

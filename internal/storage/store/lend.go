@@ -1,14 +1,11 @@
 package store
 
 import (
-	"bytes"
-
 	"github.com/parcelwise/waybill/internal/storage/state"
 	"github.com/parcelwise/waybill/internal/storage/table"
 )
 
 // A checkpoint tells the long log where its event file has each text, and the long log then stores only that offset.
-// The texts are found by a search of each pack, so nothing here depends on how a pack is coded.
 // journal/borrowed-texts.md has the design.
 
 // isLent reports whether an event file may have been lent, and so must never be patched. Only such a file has its origin for a number.
@@ -23,7 +20,7 @@ type lender struct {
 	// The slot's events are numbered in the order in which they were applied. firsts has the number of each write's first.
 	firsts []int32
 	events int32
-	// texts are in the file's order. Only the first found have their offsets.
+	// texts are in the file's order. The first found have their offsets in the file, and the others in the open pack's items.
 	texts []numberedText
 	found int
 	// byNumber has the index of each event's text, plus 1.
@@ -38,7 +35,7 @@ type numberedText struct {
 // newLender takes the writer of a checkpoint's event file, before its first pack.
 func (s *Store) newLender(file *runWriter, borrow func(state.Loan)) *lender {
 	l := &lender{file: file, borrow: borrow, loan: state.Loan{Path: s.tables.Path(file.highest)}}
-	file.writer, file.onPack = s.tables.Create(file.highest, table.Options{}), l.search
+	file.writer, file.onPack = s.tables.Create(file.highest, table.Options{}), l.place
 	return l
 }
 
@@ -57,22 +54,17 @@ func (l *lender) firstOf(write int) int32 {
 	return l.firsts[write]
 }
 
-// add follows the event's addition to the file.
-func (l *lender) add(e *event) {
+// add follows the event's addition to the open pack, whose items then end with its text.
+func (l *lender) add(e *event, end int) {
 	if l != nil && len(e.text) > 0 && l.file.writer.Size()-l.loan.Size < state.LoanSpan {
-		l.texts = append(l.texts, numberedText{state.Text{Bytes: e.text}, e.number})
+		l.texts = append(l.texts, numberedText{state.Text{Bytes: e.text, Offset: int64(end - len(e.text))}, e.number})
 	}
 }
 
-// search takes a pack and the offset at which it ends. To match another event's equal bytes does no harm.
-func (l *lender) search(pack []byte, end int64) {
+// place takes the offset of the open pack's items.
+func (l *lender) place(offset int64) {
 	for ; l.found < len(l.texts); l.found++ {
-		text := &l.texts[l.found]
-		at := bytes.Index(pack, text.Bytes)
-		if at < 0 {
-			return
-		}
-		text.Offset, pack = end-int64(len(pack)-at), pack[at+len(text.Bytes):]
+		l.texts[l.found].Offset += offset
 	}
 }
 
@@ -81,7 +73,6 @@ func (l *lender) lend(shard uint32) {
 	if l == nil {
 		return
 	}
-	l.file.endStretch()
 	l.file.endEventsPack()
 	l.byNumber = append(l.byNumber[:0], make([]int32, l.events)...)
 	for i := range l.found {

@@ -1,6 +1,8 @@
 package store
 
 import (
+	"google.golang.org/protobuf/encoding/protowire"
+
 	"github.com/parcelwise/waybill/internal/base/codec"
 	"github.com/parcelwise/waybill/internal/storage/table"
 )
@@ -22,19 +24,31 @@ func (s *Store) packsOf(t *table.Table, start, end []byte) packs {
 	if t == nil {
 		return nil
 	}
+	return s.tablePacks(t, start, end)
+}
+
+func (s *Store) tablePacks(t *table.Table, start, end []byte) *tablePacks {
 	return &tablePacks{s, t.Cursor(start, end), newPackDecoder()}
 }
 
 func (p *tablePacks) next() (slot, []byte, error) {
+	if ok, err := p.move(); !ok {
+		return 0, nil, err
+	}
+	pack, err := p.decoder.decode(p.cursor.Dictionary(), p.cursor.Last(), p.cursor.Pack())
+	return keySlot(p.cursor.Last()), pack, err
+}
+
+// move takes the cursor to the next pack that has items, and reports whether there is one.
+func (p *tablePacks) move() (ok bool, _ error) {
 	for {
 		if !p.cursor.Next() {
 			if err := p.cursor.Err(); err == nil || !p.store.harmless(err) {
-				return 0, nil, err
+				return false, err
 			}
 			p.cursor.Resume()
 		} else if len(p.cursor.Pack()) > 0 {
-			pack, err := p.decoder.decode(p.cursor.Dictionary(), p.cursor.Last(), p.cursor.Pack())
-			return keySlot(p.cursor.Last()), pack, err
+			return true, nil
 		}
 	}
 }
@@ -91,15 +105,18 @@ type packer struct {
 	store   *Store
 	options table.Options
 	writer  *table.Writer
-	// kind is 0 if packs are stored as they are. Otherwise encoder is set from the table's first pack on.
+	// kind is 0 if packs are stored as they are. Otherwise encoder is set from the table's first item on.
 	kind    packKind
 	encoder *packEncoder
 	// shrank is set if the last pack was coded in half its bytes.
 	shrank bool
-	// pack is the open one, and first and last are room for its keys.
-	pack, first, last []byte
-	// onPack, if set, is told of each pack as it is stored, and of the offset at which it ends in the file.
-	onPack func(pack []byte, end int64)
+	// filled counts the plain bytes of the open pack. Only if that is not coded are they in pack.
+	filled int
+	pack   []byte
+	// first and last are room for the open pack's keys. key is the record's key or the client of its last item.
+	first, last, key []byte
+	// onPack, if set, is told of each coded pack's offset in the file, counted from the start of the encoder's items.
+	onPack func(offset int64)
 }
 
 func (s *Store) newPacker(kind packKind) packer {
@@ -126,21 +143,45 @@ func (p *packer) prefetchEncoder() {
 	}
 }
 
+// beginPack comes before a pack's first item.
+func (p *packer) beginPack() {
+	if p.kind == 0 {
+		return
+	}
+	if p.encoder == nil {
+		p.encoder = packEncoders.Get().(*packEncoder)
+		p.encoder.shapes.Reset()
+		p.table().Dictionary = p.encoder.shapes.Dictionary()
+	}
+	p.encoder.begin(p.kind)
+}
+
+// addKey starts a head or a stretch.
+func (p *packer) addKey(key []byte) {
+	if p.kind == 0 {
+		p.pack = codec.AppendBytes(p.pack, key)
+	} else {
+		p.encoder.addKey(p.key, key)
+	}
+	p.key = append(p.key[:0], key...)
+}
+
 func (p *packer) endPack() {
 	w, stored := p.table(), p.pack
 	if p.kind != 0 {
-		if p.encoder == nil {
-			p.encoder = packEncoders.Get().(*packEncoder)
-			p.encoder.shapes.Reset()
-			w.Dictionary = p.encoder.shapes.Dictionary()
-		}
-		stored = p.encoder.encode(p.kind, p.last, p.pack)
+		stored = p.encoder.end(p.last)
 	}
 	if w.Add(p.first, p.last, stored); p.onPack != nil {
-		p.onPack(stored, w.PackEnd())
+		p.onPack(w.PackEnd() - int64(len(p.encoder.items)))
 	}
-	p.pack, p.shrank = p.pack[:0], 2*len(stored) <= len(p.pack)
+	p.pack, p.filled, p.shrank = p.pack[:0], 0, 2*len(stored) <= p.filled
 }
+
+const fixedSize = 8
+
+// sizeOfUint and sizeOfBytes return how many bytes codec appends for a number, and for a string of some length.
+func sizeOfUint(n uint64) int    { return protowire.SizeVarint(n) }
+func sizeOfBytes(length int) int { return protowire.SizeBytes(length) }
 
 // takeWriter returns nil if there were no packs.
 func (p *packer) takeWriter() (w *table.Writer) {

@@ -45,6 +45,15 @@ func (r *record) appendAfter(pack []byte, last *record, follows bool) []byte {
 	return codec.AppendBytes(codec.AppendFixed(pack, r.Fingerprint), r.Answer)
 }
 
+// sizeAfter returns how many bytes appendAfter adds.
+func (r *record) sizeAfter(last *record, follows bool) int {
+	rest := fixedSize + sizeOfBytes(len(r.Answer))
+	if follows {
+		return sizeOfUint(r.seq-last.seq) + rest
+	}
+	return 1 + sizeOfBytes(len(r.client)) + fixedSize + rest
+}
+
 // readNext makes r the record that follows it in a pack.
 func (r *record) readNext(pack *codec.Reader) {
 	if step := pack.Uint(); step > 0 {
@@ -77,21 +86,31 @@ func (w *recordWriter) add(r *record) {
 		// Only a faulty snapshot can bring this. It must not break the order of keys.
 		return
 	}
-	if r.slot != w.latest.slot || len(w.pack) >= w.store.sizes.widePack {
+	if r.slot != w.latest.slot || w.filled >= w.store.sizes.widePack {
 		w.flush()
 		w.first = recordsKey(w.first[:0], r.slot, r.client, r.seq)
+		w.beginPack()
 	}
 	if w.filters && !sameClient {
 		w.table().Note(r.clientHash())
 	}
-	before := len(w.pack)
-	w.pack = r.appendAfter(w.pack, &w.latest, sameClient && before > 0)
-	w.count(sample{r.slot, r.seq}, len(w.pack)-before)
+	follows := sameClient && w.filled > 0
+	size := r.sizeAfter(&w.latest, follows)
+	if w.kind == 0 {
+		w.pack = r.appendAfter(w.pack, &w.latest, follows)
+	} else {
+		w.encoder.addRecord(r, follows)
+	}
+	if !follows {
+		w.key = append(w.key[:0], r.client...)
+	}
+	w.latest.slot, w.latest.client, w.latest.seq, w.filled = r.slot, w.key, r.seq, w.filled+size
+	w.count(sample{r.slot, r.seq}, size)
 	w.items, w.lowest, w.highest = w.items+1, min(w.lowest, r.seq), max(w.highest, r.seq)
 }
 
 func (w *recordWriter) flush() {
-	if len(w.pack) > 0 {
+	if w.filled > 0 {
 		w.last = recordsKey(w.last[:0], w.latest.slot, w.latest.client, w.latest.seq)
 		w.endPack()
 	}

@@ -44,7 +44,7 @@ func (s *Store) rewrite(ctx context.Context, c *chore) ([]*segment, error) {
 	default:
 		slices.Reverse(inputs)
 		w := r.newRowWriter()
-		return w.endUnless(s.eachRow(inputs, c.span, withEvents, r.copyTo(w)))
+		return w.endUnless(s.eachRowInParts(inputs, c.span, withEvents, r.recodeTo(w)))
 	}
 }
 
@@ -52,7 +52,7 @@ func (r *rewrite) newRowWriter() *rowWriter {
 	w := r.store.newRowWriter(r.level)
 	w.heads.options.Category, w.events.options.Category = r.category(), r.category()
 	w.events.headsCarry = w.heads.kind != 0 && hasFewEvents(r.inputs)
-	if w.events.files = r.files; r.piece == 0 {
+	if w.events.joinPointersInto(r.files); r.piece == 0 {
 		return w
 	}
 	w.borders = &borders{weight: r.piece}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"github.com/parcelwise/waybill/internal/base/codec"
+	"github.com/parcelwise/waybill/internal/model/compact"
 	fields "github.com/parcelwise/waybill/internal/model/record"
 )
 
@@ -20,8 +21,7 @@ type rowWriter struct {
 	heads  packer
 	events stretchWriter
 	censusTaker
-	// key is the present record's. It lies in the open pack of heads.
-	key  []byte
+	// hash is the present record's.
 	hash uint64
 }
 
@@ -40,8 +40,27 @@ func (s *Store) newRowWriter(level int) *rowWriter {
 }
 
 func (w *rowWriter) addHead(h *head, cuts cuts) {
+	deadline := fields.ExpiresAt(h.value)
+	if w.beginRow(&h.point, len(h.value), deadline); w.heads.kind == 0 {
+		w.heads.pack = codec.AppendBytes(w.heads.pack, h.value)
+	} else {
+		w.heads.encoder.addValue(h.value, deadline)
+	}
+	if len(cuts) > 0 {
+		w.addCuts(cuts)
+	}
+}
+
+// addCodedHead is addHead for a record without cuts, in format 9.
+func (w *rowWriter) addCodedHead(record *point, value *compact.CodedHead) {
+	w.beginRow(record, value.Size(), value.Deadline)
+	w.heads.encoder.addCodedValue(value)
+}
+
+// beginRow packs the key of a head whose value has some plain bytes, and counts both.
+func (w *rowWriter) beginRow(record *point, value int, deadline uint64) {
 	w.endRow()
-	if w.borders != nil && w.borders.before(h.point, w.slot, w.weight()) {
+	if w.borders != nil && w.borders.before(*record, w.slot, w.weight()) {
 		w.endSegment()
 	}
 	p := &w.heads
@@ -49,24 +68,20 @@ func (w *rowWriter) addHead(h *head, cuts cuts) {
 	if p.shrank {
 		full *= 2
 	}
-	if h.slot != w.slot || len(p.pack) >= full {
+	if record.slot != w.slot || p.filled >= full {
 		w.endHeadsPack()
-		p.first = headsKey(p.first[:0], h.point)
+		p.first = headsKey(p.first[:0], *record)
+		p.beginPack()
 	}
-	before := len(p.pack)
-	p.pack = codec.AppendBytes(p.pack, h.key)
-	w.key = p.pack[len(p.pack)-len(h.key):]
-	p.pack = codec.AppendBytes(p.pack, h.value)
-	w.events.beginRecord(point{h.slot, w.key})
-	w.hash = h.hash()
+	w.hash = record.hash()
 	p.table().Note(w.hash)
-	w.count(sample{slot: h.slot}, len(p.pack)-before)
-	w.items, w.mainSize = w.items+1, w.mainSize+len(p.pack)-before
-	if at := fields.ExpiresAt(h.value); at != 0 {
-		w.lowest = min(w.lowest, at)
-	}
-	if len(cuts) > 0 {
-		w.addCuts(cuts)
+	p.addKey(record.key)
+	w.events.beginRecord(point{record.slot, p.key})
+	size := sizeOfBytes(len(p.key)) + sizeOfBytes(value)
+	w.count(sample{slot: record.slot}, size)
+	p.filled, w.items, w.mainSize = p.filled+size, w.items+1, w.mainSize+size
+	if deadline != 0 {
+		w.lowest = min(w.lowest, deadline)
 	}
 }
 
@@ -79,18 +94,22 @@ func (w *rowWriter) addCuts(cuts cuts) {
 
 // endRow gives the present head the stretches that it is to carry.
 func (w *rowWriter) endRow() {
-	if w.events.endStretch(); len(w.events.held) > 0 {
-		before := len(w.heads.pack)
-		w.heads.pack, w.events.held = appendCarried(w.heads.pack, w.events.held), w.events.held[:0]
-		w.count(sample{slot: w.slot}, len(w.heads.pack)-before)
+	e := &w.events
+	if e.endStretch(); len(e.held) > 0 {
+		for i := range e.held {
+			w.heads.encoder.addStretch(&e.held[i])
+		}
+		size := 1 + sizeOfBytes(e.heldSize)
+		w.heads.filled, e.held, e.heldSize = w.heads.filled+size, e.held[:0], 0
+		w.count(sample{slot: w.slot}, size)
 		w.carries = true
 		w.carriers.add(w.hash)
 	}
 }
 
 func (w *rowWriter) endHeadsPack() {
-	if p := &w.heads; len(p.pack) > 0 {
-		p.last = headsKey(p.last[:0], point{w.slot, w.key})
+	if p := &w.heads; p.filled > 0 {
+		p.last = headsKey(p.last[:0], point{w.slot, p.key})
 		p.endPack()
 	}
 }

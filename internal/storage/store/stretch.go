@@ -24,6 +24,8 @@ func (e *event) appendTo(events []byte) []byte {
 	return codec.AppendBytes(codec.AppendFixed(codec.AppendBytes(events, e.client), e.seq), e.text)
 }
 
+func (e *event) size() int { return sizeOfBytes(len(e.client)) + fixedSize + sizeOfBytes(len(e.text)) }
+
 func (e *event) read(r *codec.Reader) { e.client, e.seq, e.text = r.Bytes(), r.Fixed(), r.Bytes() }
 
 // A stretch is some consecutive events of one history. In a pack it follows its record's key.
@@ -41,11 +43,23 @@ func (s *stretch) isPointer() bool { return s.origin != 0 }
 func (s *stretch) last() uint64 { return s.first + s.count - 1 }
 
 func (s *stretch) appendTo(pack, key []byte) []byte {
-	pack = codec.AppendBytes(codec.AppendBytes(pack, key), s.field)
-	if s.isPointer() {
+	return s.appendAfterKey(codec.AppendBytes(pack, key))
+}
+
+func (s *stretch) appendAfterKey(pack []byte) []byte {
+	if pack = codec.AppendBytes(pack, s.field); s.isPointer() {
 		pack = codec.AppendUint(append(pack, 0), s.origin) // No history has a position 0.
 	}
 	return codec.AppendBytes(codec.AppendUint(codec.AppendUint(pack, s.first), s.count), s.events)
+}
+
+// sizeWith returns how many bytes appendTo adds, given the lengths of the key and of the events.
+func (s *stretch) sizeWith(key, events int) int {
+	size := sizeOfBytes(key) + sizeOfBytes(len(s.field)) + sizeOfUint(s.first) + sizeOfUint(s.count) + sizeOfBytes(events)
+	if s.isPointer() {
+		size += 1 + sizeOfUint(s.origin)
+	}
+	return size
 }
 
 func (s *stretch) read(r *codec.Reader) {

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/parcelwise/waybill/internal/base/codec"
 )
@@ -19,8 +20,9 @@ type stretchWriter struct {
 	namesSamples bool
 	// record is the present one. Its key must not change before the next call of endStretch.
 	record point
-	// lastStretch is where the last item starts in the open pack.
-	lastStretch int
+	// lastField and lastPosition are those of the open pack's last event.
+	lastField    []byte
+	lastPosition uint64
 	// packRecords counts the records since the last pack ended.
 	packRecords int
 	// open may yet grow. It has its own buffers.
@@ -29,15 +31,28 @@ type stretchWriter struct {
 	tail pointer
 	// files, if set, lets pointers into the same run become one.
 	files eventFiles
+	// merged is the highest origin that shares its run with another.
+	merged uint64
 	// headsCarry is set if a record's stretches are held back for its head (carried.go). They are in held for as long as holds is set.
 	headsCarry, holds bool
-	held              []byte
+	// held have their own buffers, and heldSize plain bytes.
+	held     []stretch
+	heldSize int
+}
+
+func (w *stretchWriter) joinPointersInto(files eventFiles) {
+	w.files = files
+	for _, file := range files {
+		if file.lowest < file.highest {
+			w.merged = max(w.merged, file.highest)
+		}
+	}
 }
 
 // beginRecord must follow endStretch.
 func (w *stretchWriter) beginRecord(record point) {
 	// A pack ends between records if it can, so that a short history takes one read.
-	size, sizes := len(w.pack), w.store.sizes
+	size, sizes := w.filled, w.store.sizes
 	if record.slot != w.record.slot || size >= sizes.widePack || size >= sizes.pack && w.packRecords >= recordsPerPack {
 		w.endEventsPack()
 	}
@@ -61,7 +76,30 @@ func (w *stretchWriter) addStretch(s *stretch) {
 
 func (w *stretchWriter) addPointer(field []byte, first uint64, next pointer) {
 	w.extendTo(field, first, next.count, next.origin)
-	if w.tail.count > 0 && next.origin != w.tail.origin && !w.files.inOneRun(w.tail.origin, next.origin) {
+	w.extendTail(next)
+}
+
+// addPointers takes a stretch of pointers as it is stored.
+func (w *stretchWriter) addPointers(s *stretch) {
+	list, origin := codec.NewReader(s.events), s.origin
+	for first, end := s.first, s.first+s.count; first < end; {
+		next := pointer{origin, end - first}
+		if list.More() {
+			next.count = min(list.Uint(), next.count)
+			origin += list.Uint()
+		}
+		if first > s.first && len(w.open.events) < w.store.sizes.pack {
+			w.open.count += next.count
+			w.extendTail(next)
+		} else {
+			w.addPointer(s.field, first, next)
+		}
+		first += next.count
+	}
+}
+
+func (w *stretchWriter) extendTail(next pointer) {
+	if w.tail.count > 0 && next.origin != w.tail.origin && (next.origin > w.merged || !w.files.inOneRun(w.tail.origin, next.origin)) {
 		w.open.events = w.tail.appendTo(w.open.events, next.origin)
 		w.tail.count = 0
 	}
@@ -89,44 +127,55 @@ func (w *stretchWriter) endStretch() {
 	}
 }
 
+// addItem may give s other buffers.
 func (w *stretchWriter) addItem(s *stretch) {
-	if w.holds && (s.isPointer() || len(s.field) == 0) && len(w.held)+len(s.events) < w.store.sizes.headsPack() {
-		w.held = s.appendTo(w.held, nil)
+	if w.holds && (s.isPointer() || len(s.field) == 0) && w.heldSize+len(s.events) < w.store.sizes.headsPack() {
+		w.heldSize, w.held = w.heldSize+s.sizeWith(0, len(s.events)), slices.Grow(w.held, 1)[:len(w.held)+1]
+		held := &w.held[len(w.held)-1]
+		held.first, held.count, held.origin = s.first, s.count, s.origin
+		held.field, s.field, held.events, s.events = s.field, held.field, s.events, held.events
 		return
 	}
-	for r := codec.NewReader(w.held); r.More(); {
-		var earlier stretch
-		r.Bytes()
-		earlier.read(&r)
-		w.addToPack(&earlier)
+	for i := range w.held {
+		w.addToPack(&w.held[i])
 	}
-	w.holds, w.held = false, w.held[:0]
+	w.holds, w.held, w.heldSize = false, w.held[:0], 0
 	w.addToPack(s)
 }
 
 func (w *stretchWriter) addToPack(s *stretch) {
-	if len(w.pack) >= 2*w.store.sizes.widePack {
-		w.counted.onlyShort = false
-		w.endEventsPack()
+	size := w.beginItem(s, len(s.events))
+	if w.kind == 0 {
+		w.pack = s.appendAfterKey(w.pack)
+	} else {
+		w.encoder.addStretch(s)
 	}
-	if w.lastStretch = len(w.pack); w.lastStretch == 0 {
-		w.first = eventsKey(w.first[:0], w.record, s.field, s.first)
-	}
-	w.pack = s.appendTo(w.pack, w.record.key)
-	size := len(w.pack) - w.lastStretch
-	if w.counted.count(sample{slot: w.record.slot}, size); w.namesSamples {
+	if w.namesSamples {
 		w.counted.nameSamples(w.record, s, size)
 	}
 }
 
+// beginItem packs the key of a stretch whose events take some plain bytes. It counts the whole item, and returns its size.
+func (w *stretchWriter) beginItem(s *stretch, events int) (size int) {
+	if w.filled >= 2*w.store.sizes.widePack {
+		w.counted.onlyShort = false
+		w.endEventsPack()
+	}
+	if w.filled == 0 {
+		w.first = eventsKey(w.first[:0], w.record, s.field, s.first)
+		w.beginPack()
+	}
+	w.addKey(w.record.key)
+	size = s.sizeWith(len(w.key), events)
+	w.filled, w.lastField, w.lastPosition = w.filled+size, append(w.lastField[:0], s.field...), s.first+max(s.count, 1)-1
+	w.counted.count(sample{slot: w.record.slot}, size)
+	return size
+}
+
 func (w *stretchWriter) endEventsPack() {
-	if p := &w.packer; len(p.pack) > 0 {
-		var s stretch
-		r := codec.NewReader(p.pack[w.lastStretch:])
-		key := r.Bytes()
-		s.read(&r)
-		p.last = eventsKey(p.last[:0], point{w.record.slot, key}, s.field, s.first+max(s.count, 1)-1)
-		p.endPack()
+	if w.filled > 0 {
+		w.last = eventsKey(w.last[:0], point{w.record.slot, w.key}, w.lastField, w.lastPosition)
+		w.endPack()
 		w.packRecords = 0
 	}
 }
