@@ -258,11 +258,22 @@ func (v *survey) planRecords() {
 			total, largest = total+size, max(largest, size)
 		}
 		if cost >= fanIn*fanIn && total >= max(fanIn/2, 2)*largest || capped && count > 1 && total >= 3*largest {
-			v.add(rest[:count], recordsLevel, 0)
-			rest, due = rest[count:], due+1
+			if cost >= 2*count || !v.expireSoon(rest, count) {
+				v.add(rest[:count], recordsLevel, 0)
+				due++
+			}
+			rest = rest[count:]
 		} else {
 			rest = rest[1:]
 		}
 	}
 	v.fallBehind(onRecords, min(2*(due-1), maxUrgency/2))
+}
+
+// expireSoon reports whether the first so many of some segments of completion records will have expired by the time that
+// mostWaiting times as many have come. They are then not worth a merge. It goes by their seqs, and so also counts them.
+func (v *survey) expireSoon(segments []*segment, count int) bool {
+	const mostWaiting = 3
+	oldest, newest, keptFrom := segments[0].highest, segments[count-1].highest, v.live.highest
+	return keptFrom > 0 && len(segments) < mostWaiting*count && newest > oldest && newest < keptFrom+mostWaiting*(newest-oldest)
 }

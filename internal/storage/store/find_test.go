@@ -4,6 +4,7 @@ package store
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -104,4 +105,73 @@ func TestOneSegmentWithoutAFilterHastensNoMerge(t *testing.T) {
 	tidyFully(t, o.Store)
 	require.False(t, o.view.records[0].hasClientFilter())
 	require.Len(t, o.view.records, 2*fanIn)
+}
+
+// saveUpTo has a checkpoint give up the completion records of each shard below a seq, and returns how many segments are then merged with others.
+func (o *outcomes) saveUpTo(t *testing.T, keptFrom ...uint64) (merged int) {
+	checkpoint := state.Checkpoint{Formats: format9}
+	for shard, seq := range keptFrom {
+		checkpoint.Summaries = append(checkpoint.Summaries, state.Summary{Shard: uint32(shard), KeptFrom: seq})
+	}
+	require.NoError(t, o.BeginCheckpoint(checkpoint)())
+	c, err := o.takeChore()
+	for ; c != nil; c, err = o.takeChore() {
+		if len(c.inputs) > 1 {
+			merged += len(c.inputs)
+		}
+		require.NoError(t, o.do(t.Context(), c))
+	}
+	require.NoError(t, err)
+	return merged
+}
+
+func (o *outcomes) complete(shard uint32, seq uint64) {
+	w := entry.Write{Client: []byte("hub"), Seq: seq, Completion: entry.Completion{Answer: []byte("answer")}}
+	o.Apply(shard, entry.AppendWrite(entry.AppendTimes(nil, entry.Times{}), &w))
+}
+
+func TestCompletionRecordsThatExpireSoonAreNotMerged(t *testing.T) {
+	t.Parallel()
+	const wide, start = 16, 1000 * seqsPerCheckpoint
+	for _, c := range []struct {
+		name   string
+		kept   uint64
+		stuck  bool
+		merges bool
+	}{{name: "briefly kept", kept: 2 * wide}, {name: "long kept", kept: 4 * wide, merges: true}, {name: "never given up", kept: wide, stuck: true, merges: true}} {
+		o, merged := withOutcomes(t, format9, 0, 0), 0
+		o.sizes.fanIn = 4
+		for n := range uint64(10 * wide) {
+			seq := start + n*seqsPerCheckpoint
+			o.complete(0, seq)
+			if c.stuck {
+				seq = start
+			}
+			merged += o.saveUpTo(t, seq-c.kept*seqsPerCheckpoint)
+			require.Less(t, len(o.view.records), 4*wide, c.name)
+		}
+		require.Equal(t, c.merges, merged > 0, c.name)
+	}
+}
+
+func TestExpiredCompletionRecordsAreNotRead(t *testing.T) {
+	t.Parallel()
+	for _, keptFrom := range [][]uint64{{101, 101, 101, 101, 101}, {101, 101, 100, 101, 101}, {0, 101, 101, 101, 100}} {
+		o := withOutcomes(t, format9, 0, 0)
+		for shard := range uint32(len(keptFrom)) {
+			o.complete(shard, 99)
+			o.complete(shard, 100)
+		}
+		o.saveUpTo(t)
+		before := o.disk.reads.Load()
+		o.saveUpTo(t, keptFrom...)
+		require.Equal(t, slices.Min(keptFrom) > 100, o.disk.reads.Load() == before)
+		for shard, from := range keptFrom {
+			for seq := uint64(99); seq <= 100; seq++ {
+				found, err := o.Find(uint32(shard), state.Query{Client: "hub", Seq: seq, Since: seq})
+				require.NoError(t, err)
+				require.Equal(t, seq >= from, found.Record != nil, "shard %d of %v", shard, keptFrom)
+			}
+		}
+	}
 }

@@ -29,7 +29,7 @@ func (v *survey) planGarbage(all []*segment) {
 }
 
 // planExpiredRecords takes half garbage for enough once a third of all completion records are.
-// Until then it is cheaper to wait: a segment of them will soon have expired altogether.
+// Until then it is cheaper to wait: a segment of them will soon have expired altogether, and is then not even read.
 func (v *survey) planExpiredRecords() {
 	keeps := v.live.keeper()
 	shares, garbage, size := make([]float64, len(v.records)), 0.0, 0.0
@@ -37,12 +37,8 @@ func (v *survey) planExpiredRecords() {
 		shares[i] = s.shareOf(func(item sample) bool { return !keeps(item.slot, item.seq) })
 		garbage, size = garbage+shares[i]*float64(s.size), size+float64(s.size)
 	}
-	enough := 0.9
-	if 3*garbage >= size {
-		enough = 0.5
-	}
 	for i, share := range shares {
-		if share >= enough {
+		if share >= 0.5 && 3*garbage >= size || share >= 0.9 && v.records[i].highest < v.live.highest {
 			v.addAlone(v.records[i])
 		}
 	}

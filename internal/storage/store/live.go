@@ -2,6 +2,7 @@ package store
 
 import (
 	"fmt"
+	"iter"
 	"maps"
 	"slices"
 )
@@ -96,6 +97,23 @@ func (l *liveSlots) keeper() func(slot, uint64) bool {
 			keptFrom, live = l.keptFrom[slot]
 		}
 		return live && seq >= keptFrom
+	}
+}
+
+// keeping yields in order the first and the last of each range of slots that must keep a seq. A range may have vacated slots too.
+func (l *liveSlots) keeping(seq uint64) iter.Seq2[slot, slot] {
+	return func(yield func(first, last slot) bool) {
+		inUse := slices.Sorted(maps.Keys(l.keptFrom))
+		for first := 0; first < len(inUse); first++ {
+			end := first
+			for end < len(inUse) && l.keptFrom[inUse[end]] <= seq {
+				end++
+			}
+			if end > first && !yield(inUse[first], inUse[end-1]) {
+				return
+			}
+			first = end
+		}
 	}
 }
 

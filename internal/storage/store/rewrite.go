@@ -108,15 +108,21 @@ func (r *rewrite) mergeRecords(inputs []*segment) ([]*segment, error) {
 	w.options.Category, w.filters = r.category(), false
 	// A smaller one will soon be merged again.
 	w.options.Compress = w.options.Compress || totalWeight(inputs) >= r.sizes.fullCell()
-	err := r.store.eachRecord(inputs, r.start.slot, r.end.slot, func(record *record) error {
+	copyRecord := func(record *record) error {
 		if r.keeps(record.slot, record.seq) {
 			w.add(record)
 		}
 		return r.did(len(record.Answer) + itemWeight)
-	})
-	if err != nil {
-		w.abort()
-		return nil, err
+	}
+	highest := slices.MaxFunc(inputs, func(a, b *segment) int { return cmp.Compare(a.highest, b.highest) }).highest
+	for first, last := range r.live.keeping(highest) {
+		if first, last = max(first, r.start.slot), min(last, r.end.slot); first > last {
+			continue
+		}
+		if err := r.store.eachRecord(inputs, first, last, copyRecord); err != nil {
+			w.abort()
+			return nil, err
+		}
 	}
 	return w.end()
 }
