@@ -43,7 +43,7 @@ func (b *beats) schedule(resting bool) {
 // resting reports whether nothing needs the timers' full precision.
 func (c *Core) resting() bool {
 	for _, l := range c.lanes {
-		if len(l.restless) > 0 {
+		if len(l.restless) > 0 || l.routes.HasYoungFlights() {
 			return false
 		}
 	}

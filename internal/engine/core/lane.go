@@ -166,6 +166,7 @@ func (l *lane) flush(cold int) {
 func (l *lane) poll() {
 	r := &l.core.round
 	l.routes.SendOwed()
+	l.routes.FindLate(func(shard uint32) { l.slot(shard).noteTimers() })
 	l.shards.Stale.Poll()
 	due := l.restless
 	if r.changed {

@@ -91,6 +91,11 @@ func (s *slot) flush() {
 			s.touch()
 		}
 	}
+	s.noteTimers()
+}
+
+// noteTimers has the slot polled, if it has any running.
+func (s *slot) noteTimers() {
 	if !s.restless && s.hasTimers() {
 		s.restless = true
 		s.lane.restless = append(s.lane.restless, s)

@@ -16,9 +16,11 @@ import (
 // flight is a forwarded call. Its call is nil once it has landed.
 type flight struct {
 	number uint64
-	call   *call.Call
-	to     cluster.NodeID
-	kind   wire.Kind
+	// place is its own in Env.young.
+	place uint64
+	call  *call.Call
+	to    cluster.NodeID
+	kind  wire.Kind
 	// near is set if it went to a replica for being near, and not for being the owner.
 	near bool
 	// Each resend doubles the wait for the next. The replies to many copies could overflow a packet, which is one more loss.
@@ -30,16 +32,20 @@ type flight struct {
 // flights are listed by number, which is the order of forwarding.
 type flights struct {
 	list []flight
+	// late is set from when any is in trouble, until all have landed.
+	late bool
 	// open counts those that have not landed, and started all there ever were.
 	open    int
 	started uint64
 }
 
 // land ends a flight and returns its call.
-func (fs *flights) land(f *flight) *call.Call {
+func (r *Router) land(f *flight) *call.Call {
 	c := f.call
 	f.call = nil
-	fs.open--
+	r.flights.open--
+	r.flights.late = r.flights.late && r.flights.open > 0
+	r.env.young.remove(f.place)
 	return c
 }
 
@@ -67,7 +73,7 @@ func (r *Router) launch(f flight) {
 		return
 	}
 	r.env.Stats.Forwards++
-	f.number = fs.started
+	f.number, f.place = fs.started, r.env.young.add(r, &f)
 	fs.list = append(fs.list, f)
 	fs.open++
 	fs.started++
@@ -102,7 +108,7 @@ func (r *Router) Replied(from cluster.NodeID, id uint64, encoded []byte) {
 		learnt, r.ownedAt = r.learn(Hint{Node: cluster.NodeID(e.Node), Term: e.Term}), r.now()
 		e.Now = max(e.Now, r.env.Now.Cluster)
 		r.addHint(&e)
-		r.flights.land(&r.flights.list[i]).ReplyEncoded(e)
+		r.land(&r.flights.list[i]).ReplyEncoded(e)
 	} else {
 		response := new(api.Response)
 		if response.UnmarshalVT(encoded) != nil {
@@ -122,7 +128,7 @@ func (r *Router) Replied(from cluster.NodeID, id uint64, encoded []byte) {
 			r.recall(func(f *flight) bool { return f.to == from })
 			return
 		}
-		r.reply(r.flights.land(&r.flights.list[i]), response)
+		r.reply(r.land(&r.flights.list[i]), response)
 	}
 	r.flights.trim()
 	if learnt {
@@ -141,7 +147,7 @@ func (r *Router) recall(lost func(*flight) bool) {
 	var calls []*call.Call
 	for i := range r.flights.list {
 		if f := &r.flights.list[i]; f.call != nil && lost(f) {
-			calls = append(calls, r.flights.land(f))
+			calls = append(calls, r.land(f))
 		}
 	}
 	r.flights.trim()
@@ -156,7 +162,7 @@ func (r *Router) pollFlights() (overdue bool) {
 			r.env.Suspects = append(r.env.Suspects, f.to)
 			return true
 		}
-		return r.outOfReach(f.to) || r.env.Peers.Remote() && r.now()-f.due >= timeout.Contact && r.othersDoBetter(f.to)
+		return r.env.outOfReach(f.to) || r.env.Peers.Remote() && r.now()-f.due >= timeout.Contact && r.othersDoBetter(f.to)
 	})
 	for i := range r.flights.list {
 		f := &r.flights.list[i]
@@ -164,9 +170,9 @@ func (r *Router) pollFlights() (overdue bool) {
 		case f.call == nil:
 		case r.now() >= f.call.Deadline && r.env.Peers.Live(f.to):
 			// Another node would do no better.
-			r.giveUp(r.flights.land(f), api.Cause_TIMED_OUT, "the shard's owner did not settle the request in time", r.env.HasRoom(f.to))
+			r.giveUp(r.land(f), api.Cause_TIMED_OUT, "the shard's owner did not settle the request in time", r.env.HasRoom(f.to))
 		case r.now() >= f.call.Deadline:
-			r.giveUp(r.flights.land(f), api.Cause_NO_OWNER, "the shard's owner did not answer this node in time", r.env.HasRoom(f.to))
+			r.giveUp(r.land(f), api.Cause_NO_OWNER, "the shard's owner did not answer this node in time", r.env.HasRoom(f.to))
 		case r.now()-f.due >= timeout.Overdue:
 			overdue = true
 			if r.now()-f.due >= timeout.Overdue<<f.resends && r.env.Peers.LostSince(f.to, f.sent) && r.hasRoomToResend(f) {

@@ -29,7 +29,7 @@ func (r *Router) nearest() (best cluster.NodeID) {
 	self, _ := r.env.Map.Node(r.env.Self)
 	least := time.Duration(math.MaxInt64)
 	for _, id := range r.env.Map.Placements[r.shard].Nodes {
-		if id == r.env.Self || r.outOfReach(id) || r.env.Peers.Condition(id).Slow || !r.env.HasRoom(id) {
+		if id == r.env.Self || r.env.outOfReach(id) || r.env.Peers.Condition(id).Slow || !r.env.HasRoom(id) {
 			continue
 		}
 		if node, _ := r.env.Map.Node(id); node.Zone == self.Zone && self.Zone != "" {

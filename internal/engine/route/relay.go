@@ -19,7 +19,7 @@ func (r *Router) Relayed(from cluster.NodeID, id uint64, encoded []byte) *call.C
 
 // hasRelay reports whether the owner is still out of reach, and the relay is not.
 func (r *Router) hasRelay() bool {
-	return r.relay != 0 && r.env.Peers.Down(r.hint.Node) && !r.outOfReach(r.relay)
+	return r.relay != 0 && r.env.Peers.Down(r.hint.Node) && !r.env.outOfReach(r.relay)
 }
 
 // mayRelay reports whether c is a delivery that was made on this node.

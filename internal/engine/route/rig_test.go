@@ -66,8 +66,11 @@ func (r *rig) follow(node cluster.NodeID, term uint64) {
 }
 
 func (r *rig) wait(d time.Duration) {
-	for end := r.env.Now.Mono + d; r.env.Now.Mono < end; r.Poll() {
+	for end := r.env.Now.Mono + d; r.env.Now.Mono < end; {
 		r.env.Now.Mono += 25 * time.Millisecond
+		if r.env.FindLate(func(uint32) {}); r.Busy() {
+			r.Poll()
+		}
 	}
 }
 
