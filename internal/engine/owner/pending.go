@@ -100,6 +100,7 @@ func (o *Owner) Propose(hasRoom func() bool, propose func(data []byte) error) er
 			p.heldBack = true
 			break
 		}
+		o.takeNewReads(p.unsent)
 		if err := propose(p.unsent.data); err != nil {
 			return err
 		}

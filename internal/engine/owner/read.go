@@ -51,6 +51,19 @@ func (o *Owner) confirmer() *batch {
 	return o.unconfirmed.last
 }
 
+// takeNewReads has an entry that is about to be proposed confirm the reads that came before it was opened, which spares their heartbeats.
+func (o *Owner) takeNewReads(e *batch) {
+	q := &o.unconfirmed
+	for !q.empty() && q.first == q.unsent {
+		b := q.pop()
+		for _, a := range b.answers {
+			e.answers = append(e.answers, answer{call: a.call, encoded: e.keep(a.encoded)})
+		}
+		e.reads = append(e.reads, b.reads...)
+		o.env.recycle(b)
+	}
+}
+
 func (o *Owner) awaitConfirmation(t *task) {
 	b := o.confirmer()
 	b.reads = append(b.reads, t)
