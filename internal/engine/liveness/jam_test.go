@@ -39,3 +39,25 @@ func TestAJamMayBeOnlySoLong(t *testing.T) {
 	p := livePair(t)
 	p.False(p.jam(13 * time.Second))
 }
+
+func TestALateLinkKeepsContactThroughASecondBurst(t *testing.T) {
+	p := livePair(t)
+	var queue [][2]liveness.Heartbeat
+	// carry delays what is sent by so many heartbeats.
+	carry := func(d time.Duration, beats int) {
+		for range d / timeout.Heartbeat {
+			p.wait(timeout.Heartbeat)
+			p.True(p.a.InContact(2))
+			queue = append(queue, [2]liveness.Heartbeat{p.a.Heartbeat(2, 0), p.b.Heartbeat(1, 0)})
+			for ; len(queue) > beats; queue = queue[1:] {
+				p.b.Receive(1, &queue[0][0], identity.Sound, p.now)
+				p.a.Receive(2, &queue[0][1], identity.Sound, p.now)
+			}
+		}
+	}
+	for length := 1; length <= 6; length++ {
+		carry(time.Second, length)
+	}
+	carry(4*time.Second, 1)
+	carry(2*time.Second, 20)
+}

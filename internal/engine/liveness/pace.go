@@ -100,6 +100,9 @@ func smooth[T time.Duration | float64](mean, next T) T {
 	return (mean*(smoothing-1) + next) / smoothing
 }
 
+// contactFall is the most by which one review shortens the time-out while links are late.
+const contactFall = timeout.Heartbeat / 10
+
 // review works out what a majority takes, with this node and without it.
 func (t *Table) review() {
 	var watched int
@@ -126,7 +129,12 @@ func (t *Table) review() {
 		slowest = spare[needed-1]
 	}
 	// A full link's trips vary by much, as a large message goes whole.
-	t.trip, t.contact = slowest, timeout.Scaled(timeout.Contact, slowest+t.meter.smoothed.Link)
+	contact := timeout.Scaled(timeout.Contact, slowest+t.meter.smoothed.Link)
+	if t.LinksLate() {
+		// Bursts come seconds apart, and while one is on the link no trip ends that could tell of it.
+		contact = max(contact, t.contact-contactFall)
+	}
+	t.trip, t.contact = slowest, contact
 
 	t.others = others{able: 2*len(live) > watched, someSlow: someSlow}
 	if t.others.able {
