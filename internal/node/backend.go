@@ -66,9 +66,6 @@ func (n *Node) timeBy(offsetOf func(*status) uint64) uint64 {
 // Gather returns how long clients' messages should wait to share packets.
 func (n *Node) Gather() time.Duration { return n.pacer.Pacing().Gather() }
 
-// Lap returns how far apart the shards' turns may set the answers to calls that came together.
-func (n *Node) Lap() time.Duration { return time.Duration(n.lap.Load()) }
-
 // Prompt reports whether the node waits for nothing.
 func (n *Node) Prompt() bool { return n.pacer.Pacing().Round == 0 }
 

@@ -70,7 +70,6 @@ func (n *Node) runRounds() {
 			n.mark.NoteAlive(rundir.SinceBoot())
 			noteAliveAt = in.Mono + timeout.Heartbeat
 		}
-		n.lap.Store(int64(n.core.Lap()))
 		n.witnessed.Store(n.core.Witnessed())
 		n.reckoned.Store(n.core.Reckoned())
 		n.roundMono.Store(int64(in.Mono))

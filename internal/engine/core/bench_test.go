@@ -37,7 +37,7 @@ func BenchmarkRounds(b *testing.B) {
 	}{
 		{"one-machine", 2000, 400, false, 0},
 		{"peak", 2000, 1000, false, 0},
-		{"peak-in-turns", 2000, 1000, false, 9 * time.Millisecond},
+		{"peak-in-turns", 2000, 1000, false, 12 * time.Millisecond},
 		{"fleet", 50, 24, true, 0},
 	} {
 		b.Run(shape.name, func(b *testing.B) {
@@ -67,10 +67,12 @@ type trio struct {
 	nodes     []*benchNode
 	shards    int
 	diskShort bool
-	dice      *rand.Rand
-	now, lap  time.Duration
-	seq       uint64
-	spare     []*benchCall
+	// anyNode has each client keep to one node, whoever owns its keys.
+	anyNode  bool
+	dice     *rand.Rand
+	now, lap time.Duration
+	seq      uint64
+	spare    []*benchCall
 
 	spent   time.Duration
 	applied int
@@ -174,6 +176,9 @@ func (t *trio) submit(request *api.Request) {
 	}
 	require.True(t, c.TakePlain(api.AppendMessage(nil, request), c))
 	n := t.nodes[api.ShardOf(request.Key(), t.shards)%3]
+	if t.anyNode {
+		n = t.nodes[api.ShardOf(request.GetWrite().GetClient(), 3)]
+	}
 	n.in.Calls = append(n.in.Calls, &c.Call)
 }
 

@@ -26,8 +26,9 @@ type lane struct {
 	// The round's input.
 	sections []section
 	calls    []arrival
-	// visitors are the calls in the sections.
+	// visitors are the calls from other nodes.
 	visitors []arrival
+	early    early
 	// untimely has the calls of both kinds that wait for the node to find the time.
 	untimely      []arrival
 	untimelySince time.Duration
@@ -66,7 +67,7 @@ func (l *lane) slot(shard uint32) *slot {
 func (c *Core) laneOf(shard uint32) *lane { return c.lanes[int(shard)&(len(c.lanes)-1)] }
 
 func (l *lane) hasWork() bool {
-	queued := len(l.sections) + len(l.calls) + len(l.granted) + len(l.loaded) + len(l.dirty) + l.deliveries.len()
+	queued := len(l.sections) + len(l.calls) + len(l.visitors) + len(l.granted) + len(l.loaded) + len(l.dirty) + l.deliveries.len()
 	if !l.core.now.Stale {
 		queued += len(l.untimely)
 	}
@@ -107,7 +108,7 @@ func (l *lane) expectedWrites() int {
 	for _, s := range l.sections {
 		received += len(s.data)
 	}
-	return len(l.calls) + received/usualSize
+	return len(l.calls) + len(l.visitors) + received/usualSize
 }
 
 // takeConditions copies what the node as a whole has settled for this round to where the shards read it.

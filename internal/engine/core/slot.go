@@ -91,6 +91,7 @@ func (s *slot) flush() {
 			s.touch()
 		}
 	}
+	s.lane.core.turns.noteOwned(s.shard, s.Owns())
 	s.noteTimers()
 }
 

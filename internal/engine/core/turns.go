@@ -3,32 +3,30 @@ package core
 import (
 	"time"
 
-	"github.com/parcelwise/waybill/internal/engine/wire"
 	"github.com/parcelwise/waybill/internal/model/call"
 )
 
 // A log entry costs its replicas more than deciding a write does, and a round seldom has two calls for a shard.
-// Longer rounds would mend that, but a write waits for three or four of those. So while processors
-// are short, the shards take turns at being given their calls. A call then waits once, for half a lap on average.
+// A short run of a lane also spends much of its time fetching its own code and tables. Longer rounds would mend both,
+// but a write waits for several of those. So while processors are short, the owners get their calls only once
+// in a lap, all in the same round. That is their turn. See journal/one-turn.md.
 
 const (
-	// turnsInLap is about as many as a lap has rounds. Each turn has shards of every lane.
-	turnsInLap = 8
 	// With fewer than worthALap calls in one, few would share an entry, and their clients may be waiting for them to send more.
 	worthALap = 400
 	// countingTime is how long arrivals are counted to judge that.
 	countingTime = 50 * time.Millisecond
 )
 
-// turns holds the calls that have arrived, until their shards' turns.
+// turns decides which rounds give the owners their calls.
 type turns struct {
-	waiting [turnsInLap][]heldCall
-	count   int
-	// next is the turn that comes at due.
-	next int
-	due  time.Duration
-	// lap is the one in use.
-	lap time.Duration
+	// come is set if this round does. The last that did began at last, and the next is due a lap later.
+	come      bool
+	last, lap time.Duration
+	// laps numbers the present lap. When that comes round again, a few calls wait that need not.
+	laps uint16
+	// shards is indexed by shard. It is small, so that a call's arrival needs no look at its slot.
+	shards []turnOfShard
 
 	// rate is the calls a second before countedFrom, and counted those since.
 	rate        float64
@@ -36,21 +34,20 @@ type turns struct {
 	countedFrom time.Duration
 }
 
-type heldCall struct {
-	shard uint32
-	call  *call.Call
+type turnOfShard struct {
+	// owned is as of the slot's last flush. A call for another node's shard waits there, and not here too.
+	owned bool
+	// heldIn is the number of the last lap in which a call has waited. Later ones must wait behind that, whoever owns the shard.
+	heldIn uint16
 }
 
-// Lap returns how far apart calls that arrive together may now be given to their shards.
-func (c *Core) Lap() time.Duration { return c.turns.lap }
+// early has a lane's calls that wait for the turn, in order.
+type early struct{ calls, visitors []arrival }
 
-func (t *turns) add(shard uint32, c *call.Call) {
-	turn := &t.waiting[shard/wire.Sections%turnsInLap]
-	*turn, t.count, t.counted = append(*turn, heldCall{shard, c}), t.count+1, t.counted+1
-}
+func (e *early) isEmpty() bool { return len(e.calls)+len(e.visitors) == 0 }
 
-// take gives out the calls whose turns have come, each shard's in order. With a lap of 0 that is all of them.
-func (t *turns) take(now, lap time.Duration, give func(shard uint32, c *call.Call)) {
+// begin comes before a round's calls. With a lap of 0, each round is a turn.
+func (t *turns) begin(now, lap time.Duration) {
 	if passed := now - t.countedFrom; passed >= countingTime {
 		t.rate, t.counted, t.countedFrom = float64(t.counted)/passed.Seconds(), 0, now
 	}
@@ -58,14 +55,63 @@ func (t *turns) take(now, lap time.Duration, give func(shard uint32, c *call.Cal
 		lap = 0
 	}
 	t.lap = lap
-	step := lap / turnsInLap
-	t.due = min(max(t.due, now-lap+step), now+step)
-	for taken := 0; taken < turnsInLap && t.due <= now; taken++ {
-		turn := &t.waiting[t.next]
-		for _, held := range *turn {
-			give(held.shard, held.call)
-		}
-		t.count -= len(*turn)
-		*turn, t.next, t.due = emptied(*turn), (t.next+1)%turnsInLap, t.due+step
+	if t.come = now >= t.due(); t.come {
+		t.last, t.laps = now, t.laps+1
 	}
+}
+
+func (t *turns) due() time.Duration { return t.last + t.lap }
+
+// holds counts a call that has not come by another node, and reports whether it must wait.
+func (t *turns) holds(shard uint32) bool {
+	t.counted++
+	if t.come {
+		return false
+	}
+	s := &t.shards[shard]
+	if s.owned {
+		s.heldIn = t.laps
+	}
+	return s.heldIn == t.laps
+}
+
+// noteOwned is called by the shard's lane.
+func (t *turns) noteOwned(shard uint32, owned bool) {
+	if s := &t.shards[shard]; s.owned != owned { // Other lanes read the same cache line.
+		s.owned = owned
+	}
+}
+
+// takeTurn gives the lanes the calls that have waited, if their turn has come. In an overload, admission's queue batches them instead.
+func (c *Core) takeTurn(lap time.Duration) {
+	if c.round.overloaded {
+		lap = 0
+	}
+	if c.turns.begin(c.now.Mono, lap); !c.turns.come {
+		return
+	}
+	for _, l := range c.lanes {
+		e := &l.early
+		l.calls, l.visitors = append(l.calls, e.calls...), append(l.visitors, e.visitors...)
+		e.calls, e.visitors = emptied(e.calls), emptied(e.visitors)
+	}
+}
+
+// queueCall gives a call to its lane, for the next run or for the next turn.
+func (c *Core) queueCall(shard uint32, next *call.Call) {
+	l := c.laneOf(shard)
+	list := &l.calls
+	if c.turns.holds(shard) {
+		list = &l.early.calls
+	}
+	*list = append(*list, arrival{slot: l.slot(shard), call: next})
+}
+
+// queueVisitor is queueCall for a call from another node.
+func (s *slot) queueVisitor(next *call.Call) {
+	list := &s.lane.visitors
+	if !s.lane.core.turns.come {
+		list = &s.lane.early.visitors
+	}
+	*list = append(*list, arrival{slot: s, call: next})
 }

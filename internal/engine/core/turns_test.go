@@ -2,6 +2,7 @@ package core
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -10,56 +11,125 @@ import (
 	"github.com/parcelwise/waybill/internal/model/call"
 )
 
-// playTurns has a round in each millisecond. It checks each shard's order, and returns the longest wait, and the calls that a visit to a shard had.
-func playTurns(t *testing.T, callsInRound int, lapAt func(round int) time.Duration) (longest time.Duration, together float64) {
-	const shards, rounds = 640, 1000
-	var held turns
-	var waiting [shards][]*call.Call
-	var visitedAt [shards]time.Duration
+const turnShards = 640
+
+// turnPlay has a round in each millisecond, and takes the lanes' calls in their stead.
+type turnPlay struct {
+	callsInRound int
+	lapAt        func(round int) time.Duration
+	owns         func(round int, shard uint32) bool
+	// forwarded has each fourth call come from another node.
+	forwarded bool
+}
+
+// run checks each shard's order, and returns the longest wait, and the calls that a visit to a shard had.
+func (p turnPlay) run(t *testing.T) (longest time.Duration, together float64) {
+	const rounds = 1000
+	c := newTrio(t, turnShards).nodes[0].core
+	var calls, visitors [turnShards][]*call.Call
+	var visitedAt [turnShards]time.Duration
 	dice, visits := rand.New(rand.NewPCG(1, 2)), 0
-	for round := 1; round <= rounds; round++ {
-		now, lap := time.Duration(round)*time.Millisecond, lapAt(round)
-		for range callsInRound {
-			shard, c := dice.Uint32N(shards), &call.Call{Deadline: now}
-			waiting[shard] = append(waiting[shard], c)
-			held.add(shard, c)
-		}
-		if round == rounds {
-			lap = 0
-		}
-		held.take(now, lap, func(shard uint32, c *call.Call) {
-			require.Same(t, waiting[shard][0], c)
-			waiting[shard], longest = waiting[shard][1:], max(longest, now-c.Deadline)
+	take := func(given *[]arrival, waiting *[turnShards][]*call.Call) {
+		for _, a := range *given {
+			shard, now := a.slot.shard, c.now.Mono
+			require.Same(t, waiting[shard][0], a.call)
+			waiting[shard], longest = waiting[shard][1:], max(longest, now-a.call.Deadline)
 			if visitedAt[shard] != now {
 				visitedAt[shard], visits = now, visits+1
 			}
-		})
-		require.True(t, held.count == 0 || held.due > now && held.due <= now+lap/turnsInLap, "the next turn must bring a round")
+		}
+		*given = nil
 	}
-	for _, calls := range waiting {
-		require.Empty(t, calls)
+	for round := 1; round <= rounds; round++ {
+		c.now.Mono += time.Millisecond
+		c.round.beats.next = c.now.Mono + time.Hour
+		lap := p.lapAt(round)
+		if round == rounds {
+			lap = 0
+		}
+		for shard := range uint32(turnShards) {
+			c.turns.noteOwned(shard, p.owns == nil || p.owns(round, shard))
+		}
+		c.takeTurn(lap)
+		for i := range p.callsInRound {
+			shard, next := dice.Uint32N(turnShards), &call.Call{Deadline: c.now.Mono}
+			if p.forwarded && i%4 == 0 {
+				visitors[shard] = append(visitors[shard], next)
+				c.slots[shard].queueVisitor(next)
+			} else {
+				calls[shard] = append(calls[shard], next)
+				c.queueCall(shard, next)
+			}
+		}
+		for _, l := range c.lanes {
+			take(&l.visitors, &visitors)
+			take(&l.calls, &calls)
+		}
+		if slices.ContainsFunc(c.lanes, func(l *lane) bool { return !l.early.isEmpty() }) {
+			require.LessOrEqual(t, c.NextRound(), c.turns.due(), "the next turn must bring a round")
+			require.True(t, c.turns.due() > c.now.Mono && c.turns.due() <= c.now.Mono+lap)
+		}
 	}
-	return longest, float64(rounds*callsInRound) / float64(visits)
+	for shard := range turnShards {
+		require.Empty(t, calls[shard])
+		require.Empty(t, visitors[shard])
+	}
+	return longest, float64(rounds*p.callsInRound) / float64(visits)
 }
 
-func TestCallsWaitForTheirShardsTurnOnlyIfThatBringsThemTogether(t *testing.T) {
+func TestCallsWaitForTheTurnOnlyIfThatBringsThemTogether(t *testing.T) {
 	const lap = 8 * time.Millisecond
 	steady := func(int) time.Duration { return lap }
 
-	longest, together := playTurns(t, 160, steady)
-	require.Less(t, longest, lap)
-	require.Greater(t, together, 2.0)
+	for _, forwarded := range []bool{false, true} {
+		longest, together := turnPlay{callsInRound: 160, lapAt: steady, forwarded: forwarded}.run(t)
+		require.Less(t, longest, lap)
+		require.Greater(t, together, 2.0)
+	}
 
-	longest, together = playTurns(t, 160, func(int) time.Duration { return 0 })
+	longest, together := turnPlay{callsInRound: 160, lapAt: func(int) time.Duration { return 0 }, forwarded: true}.run(t)
 	require.Zero(t, longest)
 	require.Less(t, together, 1.2)
 
-	longest, _ = playTurns(t, 20, steady)
+	longest, _ = turnPlay{callsInRound: 20, lapAt: steady}.run(t)
 	require.Zero(t, longest, "so few calls would meet no others")
+
+	longest, _ = turnPlay{callsInRound: 160, lapAt: steady, owns: func(int, uint32) bool { return false }}.run(t)
+	require.Zero(t, longest, "these wait at their owners")
 }
 
-func TestCallsKeepTheirOrderWhileTheLapChanges(t *testing.T) {
-	longest, _ := playTurns(t, 160, func(round int) time.Duration { return time.Duration(round/3%10) * time.Millisecond })
+func TestCallsKeepTheirOrderWhileTheLapAndTheOwnersChange(t *testing.T) {
+	longest, _ := turnPlay{
+		callsInRound: 160, forwarded: true,
+		lapAt: func(round int) time.Duration { return time.Duration(round/3%10) * time.Millisecond },
+		owns:  func(round int, shard uint32) bool { return (round+int(shard))/2%2 == 0 },
+	}.run(t)
 	require.Positive(t, longest)
 	require.LessOrEqual(t, longest, 9*time.Millisecond)
+}
+
+func TestForwardedWritesShareTheEntriesOfTheOwnersOwnClients(t *testing.T) {
+	const shards, writesInRound, laps, roundsInLap = 24, 300, 20, 6
+	nodes := newTrio(t, shards)
+	nodes.lap, nodes.anyNode = roundsInLap*2*time.Millisecond, true
+	entries := func() (sum uint64) {
+		for _, l := range nodes.nodes[0].core.lanes {
+			sum += l.shards.Stats.EntriesApplied
+		}
+		return sum
+	}
+	play := func() {
+		for range laps * roundsInLap {
+			nodes.round(writesInRound)
+		}
+	}
+	play()
+	before := entries()
+	play()
+	require.LessOrEqual(t, entries()-before, uint64(shards*(laps+1)), "each shard makes one entry in a lap")
+
+	for range 3 * roundsInLap {
+		nodes.round(0)
+	}
+	require.Equal(t, 2*laps*roundsInLap*writesInRound, nodes.applied, "a write that was overtaken is not applied")
 }
