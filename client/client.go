@@ -78,6 +78,14 @@ func (c *Client) Identity() string {
 	return c.driver.session.Identity()
 }
 
+// Cluster returns a value for Config.Cluster that keeps a later client to this one's cluster, or "" until that is known.
+// It is the cluster's id. After a restore, the first cluster's id and a plus sign come before that.
+func (c *Client) Cluster() string {
+	c.driver.lock()
+	defer c.driver.unlock()
+	return c.driver.session.Cluster()
+}
+
 // Shards returns the number of shards in the cluster, or 0 until a node has answered.
 func (c *Client) Shards() int {
 	c.driver.lock()
@@ -125,7 +133,7 @@ func newDriver(config Config) *driver {
 	d := &driver{config: config}
 	d.dialer.config, d.dialer.token, d.dialer.renewing = &d.config, config.Token, make(chan struct{}, 1)
 	d.session = session.New(session.Config{
-		Name: config.Name, Addrs: config.Addrs, Direct: config.Direct, ReportExpired: config.ReportExpired,
+		Name: config.Name, Addrs: config.Addrs, Cluster: config.Cluster, Direct: config.Direct, ReportExpired: config.ReportExpired,
 		MaxInFlight: config.MaxInFlight, MaxQueued: config.MaxQueued, RenewsToken: config.RenewToken != nil,
 		Rand: rand.New(rand.NewChaCha8(seed)),
 	}, d)

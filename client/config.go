@@ -25,10 +25,14 @@ type Config struct {
 	Name string
 
 	// Addrs lists some nodes, as "host:port" or as URLs. The client starts at a
-	// random one and learns the others from it. "https://" turns TLS on. It keeps to the cluster
-	// that it first reaches, until most of these addresses lead to another, as after a restore.
+	// random one and learns the others from it. "https://" turns TLS on. It keeps to its
+	// cluster, until most of these addresses lead to one that was restored from it.
 	// If they are nodes' own, and not gateways or other names, most of the nodes' addresses must do so too.
 	Addrs []string
+
+	// Cluster is the id on the first line of `waybill status`, or what Client.Cluster has returned. The client then uses only that
+	// cluster, or a restore of it. Without it, an outbox keeps to the cluster that its file remembers, and a new client to the first that it reaches.
+	Cluster string
 
 	// Direct has the client hold the shard map and connect to each owner, which saves nearly every request a hop
 	// between nodes. It is off because that takes a connection to every node, which 60,000 scanners cannot each
@@ -103,6 +107,8 @@ func (c Config) complete() (Config, error) {
 		return c, fmt.Errorf("waybill: Config.Name must be 1 to %d bytes of UTF-8", maxNameSize)
 	case len(c.Addrs) == 0:
 		return c, errors.New("waybill: Config.Addrs is empty")
+	case c.Cluster != "" && !session.NamesCluster(c.Cluster):
+		return c, errors.New("waybill: Config.Cluster must be an id, as on the first line of waybill status")
 	case c.MaxInFlight < 0 || c.MaxQueued < 0:
 		return c, errors.New("waybill: Config.MaxInFlight and Config.MaxQueued cannot be negative")
 	case strings.ContainsFunc(c.Token, unicode.IsControl):

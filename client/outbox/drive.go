@@ -147,6 +147,9 @@ func (d *driver) step() time.Duration {
 	if past := d.machine.Past(); past != d.file.queue.past {
 		r.Past = past
 	}
+	if cluster := d.client.Cluster(); cluster != d.file.queue.cluster {
+		r.Cluster = cluster
+	}
 	err := d.file.commit(r)
 	forgetErr := err
 	if err == nil {

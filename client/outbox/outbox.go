@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -31,6 +32,7 @@ type Config struct {
 	// Beside it are its second copy, Path+".copy", and Path+".lock".
 	Path string
 	// Client is what the outbox dials with, in the background and for as long as it takes.
+	// The file remembers its cluster. To move it to one that is no restore of that, name the new one in Client.Cluster.
 	Client client.Config
 
 	// MaxWrites and MaxBytes bound the writes that are not yet forgotten. The
@@ -78,6 +80,9 @@ func Open(config Config) (*Outbox, error) {
 	file, err := openFile(config.Path)
 	if err != nil {
 		return nil, fmt.Errorf("outbox: opening %s: %w", config.Path, err)
+	}
+	if named := config.Client.Cluster; named == "" || slices.Contains(strings.Split(file.queue.cluster, "+"), named) {
+		config.Client.Cluster = file.queue.cluster
 	}
 	writes, err := file.unsettled()
 	if err == nil {

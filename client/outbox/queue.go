@@ -15,8 +15,10 @@ type record struct {
 	// Heard, unless it is 0, is the highest id that the outbox knows a shard to have recorded.
 	Heard int64 `json:"heard,omitempty"`
 	// Past, unless it is empty, is what the machine remembers of the writes that have ended.
-	Past  string `json:"past,omitempty"`
-	Steps []step `json:"steps"`
+	Past string `json:"past,omitempty"`
+	// Cluster, unless it is empty, is the one that the writes are for, as the client names it.
+	Cluster string `json:"cluster,omitempty"`
+	Steps   []step `json:"steps"`
 }
 
 // counter is written as a string. Versions 1.0 and 1.1 wrote a number, and so refuse a file that has
@@ -54,6 +56,7 @@ type queue struct {
 	last     uint64
 	heard    int64
 	past     string
+	cluster  string
 	byNumber map[uint64]step
 	// The numbers, in order.
 	unsettled, settled []uint64
@@ -69,6 +72,7 @@ func newQueue() queue { return queue{byNumber: map[uint64]step{}} }
 
 func (q *queue) apply(r record) {
 	q.last, q.heard, q.past = uint64(r.Last), cmp.Or(r.Heard, q.heard), cmp.Or(r.Past, q.past)
+	q.cluster = cmp.Or(r.Cluster, q.cluster)
 	for _, s := range r.Steps {
 		old, known := q.byNumber[s.Number]
 		if s.forgets() && !old.Settled {
@@ -112,7 +116,7 @@ func (q *queue) placeOf(s step) (list *[]uint64, at int) {
 
 // snapshot returns one record that stands for all so far.
 func (q *queue) snapshot() record {
-	return record{Last: counter(q.last), Heard: q.heard, Past: q.past, Steps: q.stepsOf(slices.Concat(q.settled, q.unsettled))}
+	return record{Last: counter(q.last), Heard: q.heard, Past: q.past, Cluster: q.cluster, Steps: q.stepsOf(slices.Concat(q.settled, q.unsettled))}
 }
 
 func (q *queue) stepsOf(numbers []uint64) []step {

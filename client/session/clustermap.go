@@ -41,6 +41,7 @@ func (n *node) gone() bool { return !n.listed && !n.seed }
 type clusterMap struct {
 	direct bool
 	id     string // or "" until a node has told it
+	first  string // the id of the first cluster that it has had
 	shards int    // fixed by the first map
 	nodes  []*node
 

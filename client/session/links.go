@@ -116,7 +116,7 @@ func (s *Session) Dialled(now time.Duration, d *Dial, conn Conn, roundTrip time.
 	}
 	if !s.recognize(d) {
 		conn.Close()
-		s.trouble = Obstacle{fmt.Errorf("the node at %s is of another cluster", d.Addr)}
+		s.trouble = Obstacle{fmt.Errorf("the node at %s is of another cluster, %s", d.Addr, d.Cluster)}
 		ls.failed(d.node, s.now)
 		return nil
 	}

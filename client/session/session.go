@@ -12,7 +12,7 @@ const never = time.Duration(math.MaxInt64)
 
 // Config is as client.Config, with every default filled in.
 type Config struct {
-	Name                   string
+	Name, Cluster          string
 	Addrs                  []string
 	Direct, ReportExpired  bool
 	MaxInFlight, MaxQueued int
@@ -79,7 +79,7 @@ type Session struct {
 
 // New returns a session that dials once it has a call.
 func New(config Config, host Host) *Session {
-	return &Session{
+	s := &Session{
 		config:   config,
 		host:     host,
 		alarm:    never,
@@ -95,6 +95,8 @@ func New(config Config, host Host) *Session {
 		refresh:  refresh{at: never},
 		homing:   homing{at: never},
 	}
+	s.keepTo(config.Cluster)
+	return s
 }
 
 // Identity returns the `client` of the next write.

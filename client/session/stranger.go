@@ -1,9 +1,44 @@
 package session
 
+import (
+	"cmp"
+	"regexp"
+	"strings"
+
+	"github.com/parcelwise/waybill/internal/base/cluster"
+)
+
+var clusterText = regexp.MustCompile(`^[\w-]{1,64}(\+[\w-]{1,64})?$`)
+
+// NamesCluster reports whether text is a cluster's id, or the ids of a cluster and of a restore of it with a plus sign between them.
+func NamesCluster(text string) bool { return clusterText.MatchString(text) }
+
+// Cluster returns a text that NamesCluster takes, or "".
+func (s *Session) Cluster() string {
+	text := s.cluster.id
+	if s.cluster.first != text {
+		text = s.cluster.first + "+" + text
+	}
+	if !NamesCluster(text) { // A gateway may tell any name.
+		return ""
+	}
+	return text
+}
+
+// keepTo starts a session as if the cluster that text names had just answered. Nodes are asked whether they have
+// replaced the first of two, since a second restore of one backup may not know of the other.
+func (s *Session) keepTo(text string) {
+	if first, restored, _ := strings.Cut(text, "+"); first != "" {
+		s.cluster.take(first)
+		s.cluster.take(cmp.Or(restored, first))
+		s.links.lineage = cluster.FirstLineage(first).String()
+	}
+}
+
 // recognize reports whether d has reached a node of the client's cluster. An address may have
 // gone to another cluster since the client learnt it, and a write that landed there would be lost.
 //
-// The first node to answer says which cluster that is, until another has taken its place, as after a restore.
+// Unless the program has named that cluster, the first node to answer does. Only a restore of it can take its place.
 func (s *Session) recognize(d *Dial) bool {
 	m := &s.cluster
 	d.node.cluster = d.Cluster
@@ -11,7 +46,7 @@ func (s *Session) recognize(d *Dial) bool {
 	case d.Cluster == "":
 		return true
 	case m.id == "" || d.Cluster == m.id:
-	case m.hasGoneTo(d.Cluster, d.Unrelated):
+	case !d.Unrelated && m.hasGoneTo(d.Cluster):
 		s.links.cancelDials()
 		for len(s.links.open) > 0 {
 			s.closeLink(s.links.open[0])
@@ -22,18 +57,22 @@ func (s *Session) recognize(d *Dial) bool {
 	default:
 		return false
 	}
-	m.id = d.Cluster
-	// The cluster is there, so what was found before is no sign that it has gone.
-	for _, n := range m.nodes {
-		n.cluster = m.id
-	}
+	m.take(d.Cluster)
 	return true
+}
+
+// take notes that the client's cluster is there, so what was found before is no sign that it has gone.
+func (m *clusterMap) take(id string) {
+	m.id, m.first = id, cmp.Or(m.first, id)
+	for _, n := range m.nodes {
+		n.cluster = id
+	}
 }
 
 // hasGoneTo reports whether most of the addresses that the program gave lead to a cluster. That is the operator's word
 // if they are gateways or other names. A node's own address may only have been reused, so then most nodes must have gone too.
-// Each of the other addresses must have failed since the client's own cluster last answered. A cluster that was not restored from that one needs them all.
-func (m *clusterMap) hasGoneTo(cluster string, unrelated bool) bool {
+// Each of the other addresses must have failed since the client's own cluster last answered.
+func (m *clusterMap) hasGoneTo(cluster string) bool {
 	var seeds, goneSeeds, goneNames, listed, goneListed int
 	count := func(total *int, counts bool) {
 		if counts {
@@ -50,9 +89,6 @@ func (m *clusterMap) hasGoneTo(cluster string, unrelated bool) bool {
 		count(&goneNames, n.seed && gone && !n.wasListed)
 		count(&listed, n.listed)
 		count(&goneListed, n.listed && gone)
-	}
-	if unrelated && goneSeeds < seeds {
-		return false
 	}
 	return 2*goneNames > seeds || 2*goneSeeds > seeds && 2*goneListed > listed
 }

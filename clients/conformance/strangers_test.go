@@ -49,10 +49,10 @@ func startOtherCluster(t *testing.T) *devcluster.Node {
 }
 
 // restoreInto fills another cluster from a backup of the rig's, which goes on running.
-func (r *rig) restoreInto(other *devcluster.Node) {
+func (r *rig) restoreInto(other *devcluster.Node, flags ...string) {
 	archive := r.t.TempDir()
 	r.operate(r.cluster.Nodes()[0], "backup", "--to", archive)
-	output, err := exec.Command(binary, "restore", "--from", archive, "--beside-old", "--addr", other.Listen).CombinedOutput()
+	output, err := exec.Command(binary, append([]string{"restore", "--from", archive, "--beside-old", "--addr", other.Listen}, flags...)...).CombinedOutput()
 	require.NoError(r.t, err, "%s", output)
 }
 

@@ -123,7 +123,7 @@ func restoredClusterLosesAnAddress(t *testing.T, r *rig) {
 }
 
 // unrelatedCluster gives two addresses to a cluster that was never restored, while the third is dead. The device must wait for its own.
-// Once the other cluster has all addresses, the device takes that for the operator's wish.
+// It must do so too once the other cluster has all addresses.
 func unrelatedCluster(t *testing.T, r *rig) {
 	stranger, d := proxyTo(t, startOtherCluster(t)), r.start(nil)
 	requireApplied(t, d.write(parcel, collect("first")...), collected(1)...)
@@ -141,16 +141,16 @@ func unrelatedCluster(t *testing.T, r *rig) {
 		})
 		r.network.setOnline(true)
 	}
-	giveAwayAllBut(r.network.urls()[0])
-	read := d.begin("get", object{"key": parcel})
-	// That is three rounds of the addresses. A device that has followed stops asking before then.
-	require.Eventually(t, func() bool { return answers.Load() >= 7 }, patience/2, 10*time.Millisecond)
-	r.network.change(func() { r.network.meddle = nil })
-	require.Equal(t, "4000", read().Counters["cents"])
-	requireApplied(t, d.write(parcel, collect("second")...), collected(2)...)
-
-	giveAwayAllBut("")
-	require.Nil(t, d.do("get", object{"key": parcel}).Counters)
+	for i, dead := range []string{r.network.urls()[0], ""} {
+		answers.Store(0)
+		giveAwayAllBut(dead)
+		read := d.begin("get", object{"key": parcel})
+		// That is three rounds of the addresses. A device that has followed stops asking before then.
+		require.Eventually(t, func() bool { return answers.Load() >= int64(7+3*i) }, patience/2, 10*time.Millisecond)
+		r.network.change(func() { r.network.meddle = nil })
+		require.Equal(t, collected(1 + i)[0], read().Counters["cents"])
+		requireApplied(t, d.write(parcel, collect("next")...), collected(2+i)...)
+	}
 }
 
 // requireFollows makes a write, which must be the first in the other cluster.

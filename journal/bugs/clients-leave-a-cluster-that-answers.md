@@ -20,18 +20,28 @@ Python, Java and TypeScript ended the round only at the address that began it, a
 A node that is sure that it has not replaced the client's cluster now says so in the header `Waybill-Unrelated`. All four libraries then follow only if that cluster has *all* their addresses.
 Nodes of 1.3.0 send no such header, and libraries of 1.3.0 ignore it. A client that is moved on purpose to an unrelated cluster, while one of its addresses is dead, must now be restarted.
 
-**Left.** [A new client may still take a stranger for its own](new-client-meets-a-stranger.md), and a running client still follows in the cases below.
-In each, the client's own cluster is silent. Every node and the client hold the same and hear the same in both histories, which differ only in what the operator wants.
+**A third fix.** The second still let an unrelated cluster win if it had all the addresses, which a client with one address always meets. We had called that beyond mending, since an operator who has imported the records may want it.
+But the operator can say so. All four libraries now never follow a cluster that says `Waybill-Unrelated`, and a program that wants to move names the new cluster.
+A cluster that was restored with `--rehearsal` says it too. It lists its own id among its predecessors, which needs no new format, since nodes of format 9 keep that list. A real restore of a rehearsal has another id, and so is followed.
 
-| The other cluster | It should be followed | It should not |
-|---|---|---|
-| has all the client's addresses | The operator has imported the records into it, and has moved the addresses. | The machines were given to another team. |
-| has most addresses, and was restored from the client's cluster | The old cluster is lost. | It is a copy for a rehearsal, and the real cluster is down for a minute. |
-| has most addresses and was restored, and the client's cluster has had a restore or a recovery too | The operator has restored the same backup again, and has given the first attempt up. | It is such a copy. |
+An outbox forgot its cluster at each restart, and was then [a new client](new-client-meets-a-stranger.md). Its file now has the cluster's id, where older libraries pass it over. A file without one takes the first cluster that it reaches, as before.
 
-The last row is wider than its proof, because a lineage does not name the cluster that it was restored from. A client that never followed would be safe in all rows. But the manual of 1.3.0 says that it follows, and a restore would then need every device restarted.
-Clusters with keys of their own are told apart by TLS.
+| Weighed | Why not |
+|---|---|
+| Save the lineage that the outbox was last served under | Nodes refuse a client that names a recovery which they lack. If the operator gave that recovery up, no restart would free the device. |
+| Save only the present cluster | An outbox that had followed one restore would never follow a second restore of the same backup. So the file keeps the first cluster too, and nodes are asked about that. |
+| A cluster follows only listed predecessors, also if the client's lineage has a recovery | Running clients would not follow a second restore of the same backup. |
+
+**Its cost.** After an import into a new cluster, or with a development cluster that is founded anew, a running client must be restarted, and an outbox must be given the new id.
+An outbox whose first contact was with a stranger keeps to that one until it is told otherwise. An outbox that began on a restore which was then given up for another restore of the same backup must be told too, unless the two were backed up to one place.
+
+**Left.** A client still follows most of its addresses, while its own cluster is silent, to one of these:
+
+- A restore of its cluster that was a rehearsal, but was not declared as one, or was made in format 8 or runs on nodes of 1.4.0. A detached copy of a restored cluster is such a one too.
+- Any restored cluster, if the client is running and its own cluster has had a restore or a recovery. That may be a second restore of the same backup. A fix to try is that nodes tell their first ancestor, and clients name it.
+- A cluster that was restored twice in format 8, and so does not know its ancestors, or any cluster of 1.3.0.
+
 A client of plain HTTP is safe only if it sends `Waybill-Cluster`.
 
-**Test.** `TestAClientKeepsToItsClusterWhileOneOfItsAddressesLeadsThere` and `TestAClientFollowsARestoredClusterThatLosesAnAddressMeanwhile` in `client`, and the cases `another-cluster`, `restored-cluster-loses-an-address` and `unrelated-cluster` of `clients/conformance`.
-`test/known/clients-leave-a-cluster-that-answers` shows the first row that is left.
+**Test.** `TestAClientKeepsToItsClusterWhileOneOfItsAddressesLeadsThere` and `TestAClientFollowsARestoredClusterThatLosesAnAddressMeanwhile` in `client`, and the cases `another-cluster`, `restored-cluster-loses-an-address`, `unrelated-cluster`, `rehearsed-cluster`
+and `outbox-remembers-its-cluster` of `clients/conformance`. `test/known/clients-leave-a-cluster-that-answers` shows the second case that is left.

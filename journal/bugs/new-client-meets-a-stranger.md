@@ -1,6 +1,6 @@
 # new-client-meets-a-stranger
 
-**State.** Fixed for a client that both clusters answer. If only the stranger answers in time, no fix is possible.
+**State.** Fixed for a client that both clusters answer, for one that is told its cluster, and for an outbox that has reached its cluster before. For any other, no fix is possible if only the stranger answers in time.
 
 **Found by** following up [clients-leave-a-cluster-that-answers](clients-leave-a-cluster-that-answers.md).
 
@@ -50,8 +50,8 @@ In one, A is its cluster, which has a majority without B and C, and the write mu
 **A second look,** by reasoning alone, confirms that proof, and the script plays its second history. We tried these against it:
 
 - The client could demand that A's map lists B and C. But a sound client's addresses may be gateways, other names, or nodes that were removed, so the map can be the same in both.
-- It could remember its cluster on disk. One that is new has nothing to remember.
-- Its program could name the cluster. That is an option, as TLS is, and today's programs give none.
+- It could remember its cluster on disk. [An outbox now does](clients-leave-a-cluster-that-answers.md), but one that is new has nothing to remember.
+- Its program could name the cluster. All four libraries now take `cluster` for that, and then use only that cluster or a real restore of it. A program that gives none is left as it was.
 
-**Test.** `TestANewClientTakesTheClusterThatListsItsAddresses` and `TestANewClientSendsNothingWhileItsGatewaysLeadToTwoClusters` in `client`, and the cases `stranger-at-a-nodes-address` and `stranger-at-a-gateways-address` of `clients/conformance`.
-`test/known/new-client-meets-a-stranger` plays the history in which only the stranger answers, and is expected to fail.
+**Test.** `TestANewClientTakesTheClusterThatListsItsAddresses` and `TestANewClientSendsNothingWhileItsGatewaysLeadToTwoClusters` in `client`, and the cases `stranger-at-a-nodes-address`, `stranger-at-a-gateways-address` and `named-cluster` of `clients/conformance`.
+`test/known/new-client-meets-a-stranger` plays the history in which only the stranger answers a client that names no cluster, and is expected to fail.

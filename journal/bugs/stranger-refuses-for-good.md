@@ -1,6 +1,6 @@
 # stranger-refuses-for-good
 
-**State.** Fixed. One narrow case is left in a cluster that was restored before format 9, and only until `keep-outcomes` after that restore.
+**State.** Fixed.
 
 **Found by** an independent test, which exported a pilot's records to a larger cluster and then pointed an outbox at that cluster.
 
@@ -16,23 +16,15 @@ The answer's reason says that the id is another cluster's, and the answer carrie
 From format 9, the map and each backup list the predecessors. A restore takes the backup's list, and adds the cluster that was backed up.
 It also adds the clusters that were restored from that one before, if they were backed up to the same place, because an operator who goes back behind a restore replaces those too.
 
-A map of format 8 has only the source of its restore. Its other predecessors are worked out:
+A map of format 8 has only the source of its restore, and so settles only that cluster's ids.
 
-| An unrecorded id of another cluster | Is settled | Why |
-|---|---|---|
-| This cluster was never restored. | No | It has no predecessor. |
-| The id is of the restore's source. | Yes | |
-| Its `seq` is above the restore's fence. | No | An earlier predecessor had been replaced by then. |
-| Its lineage has no recovery, and the restore issued generation 1. | No | Only one predecessor was never restored itself, and here that is the source. |
-| Any other | Yes | It may be of the source's own source, or of an earlier restore of the same backup. |
+The first fix guessed the other predecessors of such a map. It settled any id that was older than the restore, unless its lineage showed that it could not be a predecessor's, because the manual of 1.3.0 promised to settle those.
+A stranger's id then still got `NOT_APPLIED`. The map and the id are the same whether that cluster is a stranger or an unlisted predecessor, so the only true answer is the weaker one.
 
-**What is left** is the last row. A stranger's id that is older than such a restore still gets `NOT_APPLIED`, until its outcome would no longer be kept.
-The map and the id are the same whether that cluster is a stranger or an unlisted predecessor, and the manual of 1.3.0 promised to settle a predecessor's ids.
-
-**Cost.** Two kinds of predecessor now count as strangers: one that was restored from the same backup and never backed up beside it, and an unlisted one whose clock was past this cluster's fence.
+**Cost.** Two kinds of predecessor count as strangers: one that was restored from the same backup and never backed up beside it, and any that a restore in format 8 left unlisted.
 Their writes in flight wait for the window and end as `EXPIRED`, where they were issued again.
 
 **Not chosen.** To keep `UNKNOWN` until the outcome is dropped would stop an outbox's shard for `keep-outcomes` after a migration. To record the list in format 8 would break the rolling upgrade, since a node of 1.3.0 drops fields that it does not know.
 
 **Test.** `TestUnrelatedClusterDoesNotRefuseAnAppliedWrite` and `TestRestoredClusterSettlesTheIDsOfAllThatItReplaces` in `test`, `TestOnlyAPredecessorsIDIsSettled` and `TestStrangersIDIsNeverRefusedForGood` in `internal/engine/once`,
-and `TestLineageFencesIDsFromAnyClock` in `internal/verify/sim`. `test/known/stranger-refuses-for-good` plays what is left, and is expected to fail until new clusters have format 9.
+and `TestLineageFencesIDsFromAnyClock` in `internal/verify/sim`.

@@ -142,6 +142,7 @@ public final class Driver {
         client = new Client(new Config(settings.getString("name"), nodes)
                 .tls(settings.getString("ca").isEmpty() ? null : trusting(settings.getString("ca")))
                 .token(settings.getString("token"))
+                .cluster(settings.optString("cluster"))
                 .renewToken(() -> Files.readString(tokenFile))
                 .timeout(settings.getInt("timeout_ms"), TimeUnit.MILLISECONDS));
         if (settings.has("outbox")) {

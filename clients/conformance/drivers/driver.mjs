@@ -27,9 +27,9 @@ const recordsOf = (list = []) => list.map(({ key, ops }) => ({ key, ops: ops.map
 const othersOf = (command) => ({ followUps: recordsOf(command.then), parts: recordsOf(command.with) });
 
 const verbs = {
-  open({ name, nodes, ca, token, token_file, timeout_ms, outbox: path }) {
+  open({ name, nodes, ca, token, token_file, cluster, timeout_ms, outbox: path }) {
     const renewToken = () => readFile(token_file, "utf8");
-    client = new waybill.Client({ name, nodes, tls: ca ? { ca: readFileSync(ca) } : undefined, token, renewToken });
+    client = new waybill.Client({ name, nodes, tls: ca ? { ca: readFileSync(ca) } : undefined, token, renewToken, cluster });
     outbox = path === undefined ? path : new Outbox(path, client);
     timeout = timeout_ms;
   },

@@ -158,6 +158,7 @@ try:
         tls=ssl.create_default_context(cafile=settings["ca"]) if settings["ca"] else None,
         token=settings["token"],
         renew_token=Path(settings["token_file"]).read_text,
+        cluster=settings.get("cluster", ""),
     )
     outbox = waybill.Outbox(settings["outbox"], client) if "outbox" in settings else None
 except Exception as error:

@@ -47,6 +47,9 @@ class Client:
     name names the device, and must be the token's name. nodes are URLs. renew_token is asked for
     another token when a node refuses the present one. Every timeout is in seconds, and None is for ever.
 
+    cluster is the id on the first line of `waybill status`. The client then uses only that cluster, or a restore of it.
+    Without it, the client keeps to the cluster that its outbox remembers, or else to the first that it reaches.
+
     A near replica may answer a read with max_stale. It then reflects every write that was acknowledged over so many seconds before.
 
     In a forked process it has connections and an identity of its own.
@@ -60,11 +63,12 @@ class Client:
         tls: ssl.SSLContext | None = None,
         token: str = "",
         renew_token: Callable[[], str] | None = None,
+        cluster: str = "",
     ):
         if not name or not fits(f"{text(name)}/{new_tag()}", MAX_CLIENT_BYTES):
             raise ValueError(f"a name has 1 to {MAX_CLIENT_BYTES - 1 - len(new_tag())} bytes")
         self._name, self._nodes, self._tls, self._token = text(name), list(nodes), tls, Token(token, renew_token)
-        self._closed = False
+        self._cluster, self._closed = text(cluster), False
         self._by_process: dict[int, _Parts] = {}
         self._parts()
 
@@ -236,7 +240,7 @@ class Client:
         """After a fork, the parent's connections would bring the parent's answers, and its locks may be held for good."""
         pid = os.getpid()
         if pid not in self._by_process:
-            transport = Transport(self._nodes, self._tls, self._token)
+            transport = Transport(self._nodes, self._tls, self._token, self._cluster)
             if self._closed:
                 transport.close()
             self._by_process.setdefault(pid, _Parts(self._name, transport))

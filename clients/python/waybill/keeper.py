@@ -52,7 +52,8 @@ class Keeper(Dispatcher[FilePut]):
         """The monitor guards the queue, and the numbers of puts."""
         super().__init__(name, transport)
         self._queue, self._changed, self._max_writes = queue, changed, max_writes
-        self._pause = 0
+        self._pause, self._transport = 0, transport
+        transport.recall_cluster(queue.cluster)
         # The writes that have ids, with their notes. The others are read from the file when they are needed.
         self._at_hand: dict[int, tuple[Content, str]] = {}
         self.thread.start()
@@ -84,6 +85,7 @@ class Keeper(Dispatcher[FilePut]):
                 return self._fail(error)
             out = machine.step(self._now)
             self._queue.heard, self._queue.past = machine.last_heard(), machine.last_past()
+            self._queue.cluster = self._transport.cluster_to_remember()
             try:
                 kept = self._commit(out, puts)
             except Exception as error:

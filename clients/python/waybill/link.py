@@ -14,6 +14,7 @@ import threading
 from typing import Callable, Iterable, cast
 from urllib.parse import urlsplit
 
+from . import clusters
 from .canvass import ANOTHER, Answer, Canvass
 from .channel import Channel
 from .clock import uptime
@@ -41,7 +42,7 @@ _PROBES = 4
 
 
 class Link:
-    def __init__(self, nodes: Iterable[str], tls: ssl.SSLContext | None):
+    def __init__(self, nodes: Iterable[str], tls: ssl.SSLContext | None, cluster: str = ""):
         self._nodes = [urlsplit(node) for node in nodes]
         schemes = {node.scheme for node in self._nodes}
         if not schemes or schemes - {"http", "https"} or not all(node.hostname and node.port != 0 for node in self._nodes):
@@ -50,6 +51,8 @@ class Link:
             raise ValueError("a node's URL has only a host and a port: a path, a query or a user would not be sent")
         if "http" in schemes and (tls or "https" in schemes):
             raise ValueError("with TLS, every node's URL must begin with https://")
+        if cluster and not clusters.is_id(cluster):
+            raise ValueError("cluster must be an id, as on the first line of waybill status")
         random.shuffle(self._nodes)
         self._names = [Name(node.hostname or "", node.port or (443 if node.scheme == "https" else 80)) for node in self._nodes]
         self._tls = (tls or ssl.create_default_context()) if "https" in schemes else None
@@ -72,6 +75,21 @@ class Link:
         self._lineage = ""
         self._canvass = Canvass(len(self._nodes), self._ask_cluster)
         self._is_new = not self._tls and len(self._nodes) > 1
+        # The cluster that the program has named, and the first that the client has left for a restored one.
+        self._told, self._first = cluster, ""
+        self.recall(cluster)
+
+    def recall(self, remembered: str) -> None:
+        """Keeps to the cluster that an outbox's file remembers, unless the program has named another."""
+        with self._lock:
+            if remembered and self._told in ("", *(ids := remembered.split("+"))):
+                self._first = ids[0]
+                if self._cluster != ids[-1]:
+                    self._cluster, self._lineage, self._is_new = ids[-1], clusters.lineage_of(ids[0]), False
+
+    def to_remember(self) -> str:
+        with self._lock:
+            return clusters.text_of(self._first, self._cluster)
 
     def exchange(
         self, visit: int, path: str, token: str, data: bytes, deadline: float, wait: float, own: list[socket.socket] | None = None, meant: str = ""
@@ -144,7 +162,7 @@ class Link:
             self._give_back(visit, sock, reusable, own)
 
     def hear(self, visit: int, cluster: str, unrelated: bool, token: str) -> None:
-        """Another cluster becomes ours, as after a restore, only if it has most addresses and a round of all finds ours at none. An unrelated one needs all."""
+        """Another cluster becomes ours, as after a restore, only if it is related, has most addresses, and a round of all finds ours at none."""
         self._begin(self._survey, self.visit, token, self._compass.is_due)
         if re.fullmatch(r"[!-~]+", cluster):
             with self._lock:
@@ -152,7 +170,8 @@ class Link:
                 votes, count = self._named.count(cluster), len(self._nodes)
                 # Any address may close the round, as the one that began it may have died.
                 went_round = 2 * votes > count and visit > self._outvoted_at.setdefault(visit % count, visit)
-                if self._cluster in ("", cluster) or votes == count or went_round and not unrelated:
+                if self._cluster in ("", cluster) or not unrelated and (votes == count or went_round):
+                    self._first = self._first or self._cluster
                     self._cluster, self._named, self._outvoted_at = cluster, [""] * count, {}
 
     def leave(self, visit: int) -> bool:

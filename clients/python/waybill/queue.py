@@ -127,6 +127,8 @@ class Queue:
         self.heard = 0
         # What the machine remembers of the writes that have ended. Each commit saves that too.
         self.past = ""
+        # Which cluster the writes are for, as clusters.py has it. Each commit saves that as well.
+        self.cluster = ""
         # The head of a commit that failed, and may have been made all the same.
         self._doubted: _Head | None = None
         # It was made, and the disk may lack it.
@@ -293,6 +295,7 @@ class Queue:
             last, _, change, owner = text.split()
             word, _, heard = change.partition("@")
             self.heard, self.past = int(heard or 0), word.partition("!")[2]
+            self.cluster = word.partition("!")[0].partition("=")[2]
             if files.runs_elsewhere(owner):
                 raise Locked(f"process {owner.partition(':')[0]} has {self._path} open")
         else:
@@ -349,8 +352,8 @@ class Queue:
             self._roll_back()
 
     def _new_change(self) -> str:
-        """The past and the time are part of the head's random word, where older libraries pass them over."""
-        return f"{secrets.token_hex(8)}!{self.past}@{self.heard}"
+        """The cluster, the past and the time are part of the head's random word, where older libraries pass them over."""
+        return f"{secrets.token_hex(8)}={self.cluster}!{self.past}@{self.heard}"
 
     def _commit(self, head: _Head) -> None:
         if not head.count:

@@ -55,8 +55,9 @@ class Patience:
 
 
 class Transport:
-    def __init__(self, nodes: Iterable[str], tls: ssl.SSLContext | None, token: Token):
-        self._link, self.token = Link(nodes, tls), token
+    def __init__(self, nodes: Iterable[str], tls: ssl.SSLContext | None, token: Token, cluster: str = ""):
+        self._link, self.token = Link(nodes, tls, cluster), token
+        self.recall_cluster, self.cluster_to_remember = self._link.recall, self._link.to_remember
         self.clock = ClusterClock()
         self.monitor = Monitor()
         self._line, self._holds, self._polls = Line(_PLACES), Line(sys.maxsize), Line(_FEED_PLACES)

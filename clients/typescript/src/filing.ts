@@ -38,6 +38,7 @@ export class Filing extends Dispatcher<FilePut> {
     readonly tell: (settled?: Entry) => void,
   ) {
     super(name, transport);
+    transport.recallCluster(queue.cluster);
     this.poke();
   }
 
@@ -117,6 +118,7 @@ export class Filing extends Dispatcher<FilePut> {
     });
     const out = machine.step(now);
     [this.queue.heard, this.queue.past] = [machine.recorded, machine.past.text()];
+    this.queue.cluster = this.transport.clusterToRemember();
     try {
       for (const entry of batch.commit(out.saves)) {
         if (entry.outcome) {

@@ -7,6 +7,7 @@ import type { Socket } from "node:net";
 import type { SecureContextOptions } from "node:tls";
 
 import { another, type Answer, Canvass } from "./canvass.js";
+import * as clusters from "./clusters.js";
 import { Compass } from "./compass.js";
 import { accepts, findLight, late } from "./dark.js";
 import { newLookup } from "./names.js";
@@ -62,8 +63,14 @@ export class Link {
   #lineage = "";
   /** It is dropped once the client knows its cluster. */
   #canvass?: Canvass;
+  // The cluster that the program has named, and the first that the client has left for a restored one.
+  readonly #told: string;
+  #first = "";
 
-  constructor(nodes: readonly string[], tls?: SecureContextOptions) {
+  constructor(nodes: readonly string[], tls?: SecureContextOptions, cluster: string = "") {
+    if (cluster !== "" && !clusters.isID(cluster)) {
+      throw new TypeError("cluster must be an id, as on the first line of waybill status");
+    }
     if (nodes.length === 0 || nodes.some((node) => !/^https?:\/\//.test(node))) {
       throw new TypeError("nodes must be URLs, such as https://10.0.0.1:7400");
     }
@@ -81,6 +88,23 @@ export class Link {
     if (!this.#secure && nodes.length > 1) {
       this.#canvass = new Canvass(nodes.length, (...question) => this.#askCluster(...question));
     }
+    this.#told = cluster;
+    this.recall(cluster);
+  }
+
+  /** Keeps to the cluster that an outbox's file remembers, unless the program has named another. */
+  recall(remembered: string): void {
+    const ids = remembered.split("+");
+    if (remembered && ["", ...ids].includes(this.#told)) {
+      this.#first = ids[0];
+      if (this.#cluster !== ids.at(-1)) {
+        [this.#cluster, this.#lineage, this.#canvass] = [ids.at(-1)!, clusters.lineageOf(ids[0]), undefined];
+      }
+    }
+  }
+
+  toRemember(): string {
+    return clusters.textOf(this.#first, this.#cluster);
   }
 
   /** Sends a request, which the node may hold for `wait` milliseconds, and reads its answer. A probe has a way of its own. */
@@ -202,7 +226,7 @@ export class Link {
     }
   }
 
-  /** Another cluster becomes ours, as after a restore, only if it has most addresses and a round of all finds ours at none. An unrelated one needs all. */
+  /** Another cluster becomes ours, as after a restore, only if it has most addresses and a round of all finds ours at none. An unrelated one never does. */
   hear(visit: number, cluster: string, unrelated: boolean, token: string): void {
     if (!this.#surveying && this.#compass.isDue()) {
       void this.#survey(this.visit, token);
@@ -213,7 +237,8 @@ export class Link {
       const count = this.#nodes.length;
       // Any address may close the round, as the one that began it may have died.
       const wentRound = 2 * votes > count && visit > (this.#outvotedAt[visit % count] ??= visit);
-      if (!this.#cluster || this.#cluster === cluster || votes === count || (wentRound && !unrelated)) {
+      if (!this.#cluster || this.#cluster === cluster || (!unrelated && (votes === count || wentRound))) {
+        this.#first ||= this.#cluster;
         this.#cluster = cluster;
         this.#named.fill("");
         this.#outvotedAt.length = 0;

@@ -63,8 +63,8 @@ export interface Batch {
 type Admitted = Pick<Entry, "write" | "note"> & { size: number };
 
 const textOf = ({ last, count, change, owner }: Head) => `${last} ${count} ${change} ${owner}`;
-/** The past and the time are part of the head's random word, where older libraries pass them over. */
-const newChange = ({ past, heard }: Queue): string => `${randomBytes(8).toString("hex")}!${past}@${heard}`;
+/** The cluster, the past and the time are part of the head's random word, where older libraries pass them over. */
+const newChange = ({ cluster, past, heard }: Queue): string => `${randomBytes(8).toString("hex")}=${cluster}!${past}@${heard}`;
 const missing = (number: number) => new Damaged(`write ${number} is missing from the outbox`);
 const fromSQLite = (error: unknown, code = /./) => error instanceof Database.SqliteError && code.test(error.code);
 
@@ -85,6 +85,8 @@ export class Queue {
   heard = 0;
   /** What the machine remembers of the writes that have ended. Each commit saves that too. */
   past = "";
+  /** Which cluster the writes are for, as clusters.ts has it. Each commit saves that as well. */
+  cluster = "";
   #head!: Head;
   /** The head of a commit that failed, and may have been made all the same. */
   #doubted?: Head;
@@ -318,6 +320,7 @@ export class Queue {
         }
         const [word, heard] = change.split("@");
         [last, this.heard, this.past] = [Number(lastThen), Number(heard ?? 0), word.split("!")[1] ?? ""];
+        this.cluster = word.split("!")[0].split("=")[1] ?? "";
       } else if (count > 0 && !this.#value(ownRow)) {
         throw new Damaged(`${this.#path} is damaged, or is from another language's library`);
       } else {

@@ -2,6 +2,7 @@
 
 import type { SecureContextOptions } from "node:tls";
 
+import { text } from "./checks.js";
 import { ClusterClock, freshFor, uptime } from "./clock.js";
 import { Refused, Unavailable } from "./errors.js";
 import { Line } from "./line.js";
@@ -37,6 +38,11 @@ export interface TransportOptions {
   token?: string;
   /** Asked for another token when a node refuses the present one. */
   renewToken?: () => string | Promise<string>;
+  /**
+   * The id on the first line of `waybill status`. The client then uses only that cluster, or a restore of it.
+   * Without it, the client keeps to the cluster that its outbox remembers, or else to the first that it reaches.
+   */
+  cluster?: string;
 }
 
 /** What is kept from one read of a feed to the next. */
@@ -89,9 +95,17 @@ export class Transport {
   shards = 1n;
   #shardsTold = false;
 
-  constructor({ nodes, tls, token, renewToken }: TransportOptions) {
-    this.#link = new Link(nodes, tls);
+  constructor({ nodes, tls, token, renewToken, cluster }: TransportOptions) {
+    this.#link = new Link(nodes, tls, text(cluster ?? ""));
     this.token = new Token(token ?? "", renewToken);
+  }
+
+  recallCluster(remembered: string): void {
+    this.#link.recall(remembered);
+  }
+
+  clusterToRemember(): string {
+    return this.#link.toRemember();
   }
 
   /** Returns a node's response that no retry would change. */

@@ -37,6 +37,9 @@ func (m *Map) LineageName() LineageName {
 	return name
 }
 
+// FirstLineage returns the name of a cluster's lineage before any recovery.
+func FirstLineage(clusterID string) LineageName { return LineageName{Cluster: digestOf(clusterID)} }
+
 // Lacks reports whether a lineage is this cluster's, with a recovery that the map does not have.
 func (m *Map) Lacks(n LineageName) bool {
 	return n.Recovery != 0 && n.Cluster == digestOf(m.ID) &&

@@ -6,7 +6,7 @@ import "slices"
 // loss of their latest writes, so their ids can be settled here. Any other cluster's write may live on in that cluster.
 // See journal/bugs/stranger-refuses-for-good.md.
 type Predecessors struct {
-	// Clusters has their IDs.
+	// Clusters has their IDs. A cluster that was restored as a rehearsal has its own among them, which nodes of any version keep.
 	Clusters []string `json:"clusters,omitempty"`
 	// UnlistedBefore is set if the list may lack some, because a restore before format 9 recorded only its source.
 	// Their ids were made before this cluster time.
@@ -34,20 +34,28 @@ func (p Predecessors) With(id string) Predecessors {
 	return p
 }
 
-// MayHaveMade reports whether a request id may be a predecessor's, given its lineage and its seq.
-func (p Predecessors) MayHaveMade(lineage LineageName, seq uint64) bool {
-	if slices.ContainsFunc(p.Clusters, func(id string) bool { return digestOf(id) == lineage.Cluster }) {
-		return true
-	}
-	// A restore extends the lineage, so among the predecessors only the original can have one without a recovery.
-	return seq < p.UnlistedBefore && (lineage.Recovery != 0 || !p.HasOriginal)
+// Lists reports whether a lineage is sure to be a predecessor's.
+func (p Predecessors) Lists(lineage LineageName) bool {
+	return slices.ContainsFunc(p.Clusters, func(id string) bool { return digestOf(id) == lineage.Cluster })
 }
 
-// IsUnrelatedTo reports whether a lineage is sure to be that of another cluster, which this one has not replaced.
+// mayLack reports whether a lineage may be that of a predecessor which is not listed.
+func (p Predecessors) mayLack(lineage LineageName) bool {
+	// A restore extends the lineage, so among the predecessors only the original can have one without a recovery.
+	return p.UnlistedBefore != 0 && (lineage.Recovery != 0 || !p.HasOriginal)
+}
+
+// IsUnrelatedTo reports whether a lineage is sure to be that of another cluster, whose place this one has not taken.
 // Two clusters that were restored from one backup may know nothing of each other, so neither is sure of a restored one.
 func (m *Map) IsUnrelatedTo(n LineageName) bool {
-	if n.IsZero() || n.Cluster == digestOf(m.ID) || m.Restore != nil && n.Recovery != 0 {
+	replaced := m.Replaced()
+	switch {
+	case n.IsZero() || n.Cluster == digestOf(m.ID):
+		return false
+	case slices.Contains(replaced.Clusters, m.ID):
+		return true
+	case m.Restore != nil && n.Recovery != 0:
 		return false
 	}
-	return !m.Replaced().MayHaveMade(n, 0)
+	return !replaced.Lists(n) && !replaced.mayLack(n)
 }

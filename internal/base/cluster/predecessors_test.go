@@ -19,4 +19,11 @@ func TestOnlyASureStrangerIsUnrelated(t *testing.T) {
 	require.True(t, restored.IsUnrelatedTo(name("x", 0)))
 	require.False(t, restored.IsUnrelatedTo(name("x", 7)), "it may be an earlier restore of the same backup")
 	require.False(t, restoredTwice.IsUnrelatedTo(name("a", 0)), "a map of format 8 does not list its source's source")
+
+	rehearsal := &Map{ID: "r", Restore: restored.Restore, Predecessors: Predecessors{Clusters: []string{"a", "r"}}}
+	require.True(t, rehearsal.IsUnrelatedTo(name("a", 0)))
+	require.True(t, rehearsal.IsUnrelatedTo(name("a", 7)))
+	require.False(t, rehearsal.IsUnrelatedTo(name("r", 7)))
+	restoredRehearsal := &Map{ID: "d", Restore: restoredTwice.Restore, Predecessors: rehearsal.Predecessors}
+	require.False(t, restoredRehearsal.IsUnrelatedTo(name("a", 0)))
 }

@@ -6,7 +6,7 @@ import "github.com/parcelwise/waybill/internal/base/cluster"
 const namesItsSource cluster.Format = 7
 
 // replaced lists the clusters that a restore replaces: the one that was backed up, that one's own predecessors,
-// and those that have been restored from it before.
+// and those that have been restored from it before. A rehearsal adds itself, so that no client follows it.
 func (r *restorer) replaced() cluster.Predecessors {
 	var all cluster.Predecessors
 	switch m := r.plan.Manifest; {
@@ -19,6 +19,9 @@ func (r *restorer) replaced() cluster.Predecessors {
 	}
 	for _, successor := range r.successors {
 		all = all.With(successor.Cluster)
+	}
+	if r.Rehearsal {
+		all = all.With(r.cluster.view().Cluster)
 	}
 	return all.With(r.origin.Cluster)
 }

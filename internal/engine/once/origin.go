@@ -26,7 +26,7 @@ const (
 	UnknownRecovery
 	// ComingRecovery: the same, but peers have shown that it is real, and that its map is on its way.
 	ComingRecovery
-	// Stranger: it is of a cluster that this one does not replace, and its write may live on there.
+	// Stranger: it is of a cluster that this one is not known to replace, and its write may live on there.
 	Stranger
 )
 
@@ -54,15 +54,15 @@ func (o *Origins) Use(layout *cluster.Map) {
 	}
 }
 
-// Of returns the origin of an id with the given lineage and seq.
-func (o *Origins) Of(lineage cluster.LineageName, seq uint64, shard uint32) Origin {
+// Of returns the origin of an id with the given lineage.
+func (o *Origins) Of(lineage cluster.LineageName, shard uint32) Origin {
 	switch lineage {
 	case cluster.LineageName{}:
 		return Untold
 	case o.name:
 		return Here
 	}
-	return o.ofOther(lineage, seq, shard)
+	return o.ofOther(lineage, shard)
 }
 
 // ClaimsLost returns a time before which a forced recovery may have lost the claims of an outbox's stream, or 0.
@@ -98,11 +98,11 @@ func (o *Origins) Unclaimed(stream string, floor uint64, lineage cluster.Lineage
 	return 0, 0
 }
 
-func (o *Origins) ofOther(lineage cluster.LineageName, seq uint64, shard uint32) Origin {
+func (o *Origins) ofOther(lineage cluster.LineageName, shard uint32) Origin {
 	steps := o.layout.Recoveries
 	last := slices.IndexFunc(steps, func(r cluster.Recovery) bool { return r.ID == lineage.Recovery })
 	switch {
-	case lineage.Cluster != o.name.Cluster && o.replaced.MayHaveMade(lineage, seq):
+	case lineage.Cluster != o.name.Cluster && o.replaced.Lists(lineage):
 		return OtherCluster
 	case lineage.Cluster != o.name.Cluster:
 		return Stranger

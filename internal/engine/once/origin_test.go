@@ -15,7 +15,7 @@ import (
 func TestOriginsGoByEachShardsOwnRecovery(t *testing.T) {
 	// All three shards were restored. Then the second was recovered, and later the third.
 	layout := &cluster.Map{
-		ID: "ours", Generations: []uint64{1, 5, 9}, Restore: &cluster.Restore{First: 1, Last: 1, Fence: 2},
+		ID: "ours", Generations: []uint64{1, 5, 9}, Restore: &cluster.Restore{Source: "old", First: 1, Last: 1, Fence: 2},
 		Recoveries: []cluster.Recovery{{ID: 70, Generation: 1}, {ID: 20, Generation: 5}, {ID: 30, Generation: 9}},
 	}
 	ours := func(recovery uint64) cluster.LineageName {
@@ -24,15 +24,18 @@ func TestOriginsGoByEachShardsOwnRecovery(t *testing.T) {
 	var origins Origins
 	origins.Use(layout)
 	for lineage, want := range map[cluster.LineageName][3]Origin{
-		{}:                         {Untold, Untold, Untold},
-		ours(0):                    {Here, BeforeRecovery, BeforeRecovery},
-		ours(70):                   {Here, BeforeRecovery, BeforeRecovery},
-		ours(20):                   {Here, Here, BeforeRecovery},
-		ours(30):                   {Here, Here, Here},
-		ours(40):                   {UnknownRecovery, UnknownRecovery, UnknownRecovery},
-		{Cluster: 1, Recovery: 30}: {OtherCluster, OtherCluster, OtherCluster},
+		{}:       {Untold, Untold, Untold},
+		ours(0):  {Here, BeforeRecovery, BeforeRecovery},
+		ours(70): {Here, BeforeRecovery, BeforeRecovery},
+		ours(20): {Here, Here, BeforeRecovery},
+		ours(30): {Here, Here, Here},
+		ours(40): {UnknownRecovery, UnknownRecovery, UnknownRecovery},
+
+		{Cluster: cluster.FirstLineage("old").Cluster, Recovery: 30}: {OtherCluster, OtherCluster, OtherCluster},
+
+		{Cluster: 1, Recovery: 30}: {Stranger, Stranger, Stranger},
 	} {
-		require.Equal(t, want, [3]Origin{origins.Of(lineage, 1, 0), origins.Of(lineage, 1, 1), origins.Of(lineage, 1, 2)}, "%+v", lineage)
+		require.Equal(t, want, [3]Origin{origins.Of(lineage, 0), origins.Of(lineage, 1), origins.Of(lineage, 2)}, "%+v", lineage)
 	}
 }
 
@@ -70,7 +73,7 @@ func TestIDOfARecoveryThatPeersHaveWaitsForItsMap(t *testing.T) {
 	layout, times := &cluster.Map{ID: "ours"}, entry.Times{Time: 500, Horizon: 100, KeptFrom: 50}
 	origins := Origins{Coming: 40}
 	origins.Use(layout)
-	origin := origins.Of(cluster.LineageName{Cluster: layout.LineageName().Cluster, Recovery: 40}, 99, 0)
+	origin := origins.Of(cluster.LineageName{Cluster: layout.LineageName().Cluster, Recovery: 40}, 0)
 	require.Equal(t, api.Cause_RESTORING, LookUp(Attempt{Seq: 99, Origin: origin}, state.Found{}, times, times.KeptFrom).Cause)
 	require.Equal(t, Elsewhere, Policy{Window: time.Minute}.Judge(Attempt{Seq: 150, Origin: origin}, times, state.Found{}))
 }

@@ -13,7 +13,6 @@ import (
 )
 
 func TestOnlyAPredecessorsIDIsSettled(t *testing.T) {
-	const early, late = 100, 300
 	of := func(id string, recovery uint64) cluster.LineageName {
 		return cluster.LineageName{Cluster: (&cluster.Map{ID: id}).LineageName().Cluster, Recovery: recovery}
 	}
@@ -26,21 +25,20 @@ func TestOnlyAPredecessorsIDIsSettled(t *testing.T) {
 	for name, c := range map[string]struct {
 		layout  *cluster.Map
 		lineage cluster.LineageName
-		seq     uint64
 		want    Origin
 	}{
-		"never restored":                        {founded, of("a", 0), early, Stranger},
-		"the source, on any clock":              {restoredOnce, of("b", 0), late, OtherCluster},
-		"a second original":                     {restoredOnce, of("a", 0), early, Stranger},
-		"an earlier restore of the same backup": {restoredOnce, of("a", 7), early, OtherCluster},
-		"the source's unlisted source":          {restoredTwice, of("a", 0), early, OtherCluster},
-		"a cluster that outlived the restore":   {restoredTwice, of("a", 7), late, Stranger},
-		"the source's listed source":            {listed, of("a", 0), late, OtherCluster},
-		"one that a whole list lacks":           {listed, of("c", 7), early, Stranger},
+		"never restored":                      {founded, of("a", 0), Stranger},
+		"the source":                          {restoredOnce, of("b", 0), OtherCluster},
+		"a second original":                   {restoredOnce, of("a", 0), Stranger},
+		"perhaps an earlier restore":          {restoredOnce, of("a", 7), Stranger},
+		"perhaps the source's source":         {restoredTwice, of("a", 0), Stranger},
+		"a cluster that outlived the restore": {restoredTwice, of("a", 7), Stranger},
+		"the source's listed source":          {listed, of("a", 0), OtherCluster},
+		"one that a whole list lacks":         {listed, of("c", 7), Stranger},
 	} {
 		var origins Origins
 		origins.Use(c.layout)
-		require.Equal(t, c.want, origins.Of(c.lineage, c.seq, 0), name)
+		require.Equal(t, c.want, origins.Of(c.lineage, 0), name)
 	}
 }
 

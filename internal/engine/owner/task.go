@@ -51,7 +51,7 @@ func (t *task) query(times entry.Times) state.Query {
 }
 
 func (o *Owner) attemptOf(brief *call.Brief) once.Attempt {
-	return once.Attempt{Seq: brief.Seq, After: brief.After, Origin: o.env.Origins.Of(brief.Lineage, brief.Seq, o.shard)}
+	return once.Attempt{Seq: brief.Seq, After: brief.After, Origin: o.env.Origins.Of(brief.Lineage, o.shard)}
 }
 
 // tasks keeps count of an owner's calls.

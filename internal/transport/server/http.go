@@ -76,11 +76,14 @@ func (s *Server) forThisCluster(next http.HandlerFunc) http.HandlerFunc {
 			w.Header().Set(api.ClusterHeader, cluster)
 		}
 		if meant := r.Header.Get(api.ClusterHeader); meant != "" && meant != cluster {
+			reason := "this node is not known to be of the cluster that the request names: use another"
 			if s.isStranger(r) {
 				w.Header().Set(api.UnrelatedHeader, "true")
+				reason = "this node is of cluster " + cluster + ", which is neither the client's nor a real restore of it: " +
+					"use another, or give the client this cluster's id if it is meant to move"
 			}
 			// It has no time, which would be the wrong cluster's.
-			writeResponse(w, api.Refusal(api.Cause_NOT_SERVING, "this node is not known to be of the cluster that the request names: use another").Response())
+			writeResponse(w, api.Refusal(api.Cause_NOT_SERVING, reason).Response())
 			return
 		}
 		if refusal := s.behindClient(r); refusal != nil {

@@ -31,6 +31,7 @@ type command struct {
 	Name, CA, Token string
 	Outbox          *string
 	Nodes           []string
+	Cluster         string
 	TokenFile       string `json:"token_file"`
 	TimeoutMillis   int    `json:"timeout_ms"`
 	MaxInFlight     int    `json:"max_in_flight"`
@@ -217,7 +218,7 @@ func (d *driver) open(c *command) error {
 	if err != nil {
 		return err
 	}
-	config := client.Config{Name: c.Name, Addrs: c.Nodes, Token: c.Token, TLS: &tls.Config{RootCAs: x509.NewCertPool()}}
+	config := client.Config{Name: c.Name, Addrs: c.Nodes, Cluster: c.Cluster, Token: c.Token, TLS: &tls.Config{RootCAs: x509.NewCertPool()}}
 	config.MaxInFlight, config.MaxQueued = c.MaxInFlight, c.MaxQueued
 	config.TLS.RootCAs.AppendCertsFromPEM(authority)
 	config.RenewToken = func(context.Context) (string, error) {

@@ -12,7 +12,7 @@ public final class Config {
     final String name;
     final List<String> nodes;
     SSLSocketFactory tls;
-    String token = "";
+    String token = "", cluster = "";
     Callable<String> renewToken;
     long timeoutMillis = 30_000;
 
@@ -36,6 +36,18 @@ public final class Config {
     /** Sets what is asked for another token when a node refuses the present one. */
     public Config renewToken(Callable<String> renewToken) {
         this.renewToken = renewToken;
+        return this;
+    }
+
+    /**
+     * Names the cluster, by the id on the first line of {@code waybill status}. The client then uses only that one, or a restore of it.
+     * Without this, it keeps to the cluster that its outbox remembers, or else to the first that it reaches.
+     */
+    public Config cluster(String id) {
+        if (!Checks.text(id).isEmpty() && !Clusters.isId(id)) {
+            throw new IllegalArgumentException("cluster must be an id, as on the first line of waybill status");
+        }
+        cluster = id;
         return this;
     }
 

@@ -18,6 +18,7 @@ final class FileDispatcher extends Dispatcher<FileDispatcher.Put> {
     private static final long FIRST_PAUSE = 100_000, MAX_PAUSE = 30_000_000;
 
     private final Queue queue;
+    private final Link link;
     /** The stream of each write that has no result on disk. */
     private final Map<Long, String> unsettled = new HashMap<>();
     /** Those of them that have ids. The others stay in the file, as they may be many and large. */
@@ -49,6 +50,8 @@ final class FileDispatcher extends Dispatcher<FileDispatcher.Put> {
     FileDispatcher(Queue queue, Client client) throws IOException {
         super(client);
         this.queue = queue;
+        link = client.transport.link;
+        link.recall(queue.cluster);
         load();
         start("waybill outbox");
     }
@@ -191,6 +194,7 @@ final class FileDispatcher extends Dispatcher<FileDispatcher.Put> {
         Output out = machine.step(now);
         queue.heard = machine.heard();
         queue.past = machine.past();
+        queue.cluster = link.toRemember();
         List<Entry> entries = new ArrayList<>();
         try {
             readInactive(out.saves, atHand);

@@ -57,8 +57,11 @@ final class Link {
     private final AtomicReference<String> lineage = new AtomicReference<>("");
     /** It is dropped once the client knows its cluster. */
     private volatile Canvass canvass;
+    /** The cluster that the program has named, and the first that the client has left for a restored one. */
+    private final String wanted;
+    private String first = "";
 
-    Link(List<String> urls, SSLSocketFactory tls, Monitor monitor) {
+    Link(List<String> urls, SSLSocketFactory tls, String wanted, Monitor monitor) {
         int secured = 0;
         for (String url : urls) {
             if (url.matches("https?://.+") && URI.create(url).getRawAuthority() != null) {
@@ -87,6 +90,26 @@ final class Link {
             answeredAt.set(address, -Monitor.NEVER);
         }
         canvass = this.tls == null && nodes.size() > 1 ? new Canvass(nodes, monitor) : null;
+        this.wanted = wanted;
+        recall(wanted);
+    }
+
+    /** Keeps to the cluster that an outbox's file remembers, unless the program has named another. */
+    synchronized void recall(String remembered) {
+        List<String> ids = Arrays.asList(remembered.split("\\+"));
+        if (remembered.isEmpty() || !wanted.isEmpty() && !ids.contains(wanted)) {
+            return;
+        }
+        first = ids.get(0);
+        if (!cluster.equals(ids.get(ids.size() - 1))) {
+            lineage.set(Clusters.lineageOf(first));
+            cluster = ids.get(ids.size() - 1);
+            canvass = null;
+        }
+    }
+
+    synchronized String toRemember() {
+        return Clusters.textOf(first, cluster);
     }
 
     /** Sends a request, which the node may hold for {@code wait}, and reads its answer. */
@@ -154,7 +177,7 @@ final class Link {
         }
     }
 
-    /** Another cluster becomes ours, as after a restore, only if it has most addresses and a round of all finds ours at none. An unrelated one needs all. */
+    /** Another cluster becomes ours, as after a restore, only if it has most addresses and a round of all finds ours at none. An unrelated one never does. */
     synchronized void hear(long visit, String told, boolean unrelated, String token) {
         if (!surveying && compass.isDue()) {
             long from = this.visit;
@@ -171,7 +194,8 @@ final class Link {
             if (outvoted && before == null) {
                 outvotedAt.put(addressOf(visit), visit);
             }
-            if (cluster.isEmpty() || cluster.equals(told) || votes == named.length || wentRound && !unrelated) {
+            if (cluster.isEmpty() || cluster.equals(told) || !unrelated && (votes == named.length || wentRound)) {
+                first = first.isEmpty() ? cluster : first;
                 cluster = told;
                 Arrays.fill(named, null);
                 outvotedAt.clear();

@@ -59,8 +59,8 @@ final class Queue {
             this.last = last;
             this.count = count;
             this.owner = owner;
-            // The past and the time are part of the random word, where older libraries pass them over.
-            text = last + " " + count + " " + Writer.newTag() + "!" + past + "@" + heard + " " + owner;
+            // The cluster, the past and the time are part of the random word, where older libraries pass them over.
+            text = last + " " + count + " " + Writer.newTag() + "=" + cluster + "!" + past + "@" + heard + " " + owner;
         }
     }
 
@@ -128,6 +128,8 @@ final class Queue {
     long heard;
     /** What the machine remembers of the writes that have ended. Each commit saves that too. */
     String past = "";
+    /** Which cluster the writes are for, as {@link Clusters} has it. Each commit saves that as well. */
+    String cluster = "";
 
     private final Storage storage;
     private Room room;
@@ -285,6 +287,7 @@ final class Queue {
         String[] change = parts[2].split("@");
         heard = change.length > 1 ? Long.parseLong(change[1]) : 0;
         past = change[0].replaceFirst("[^!]*!?", "");
+        cluster = change[0].split("!")[0].replaceFirst("[^=]*=?", "");
         return Long.parseLong(parts[0]);
     }
 

@@ -9,7 +9,7 @@ import org.json.JSONObject;
 final class Token {
     private static final int RENEWAL_TIMEOUT = 10_000;
     private static final int FIRST_PAUSE = 250, MAX_PAUSE = 30_000;
-    private static final String BASE64 = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789-_";
+    static final String BASE64 = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789-_";
 
     final Callable<String> renewal;
     volatile String value;

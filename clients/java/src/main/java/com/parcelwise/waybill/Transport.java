@@ -33,7 +33,7 @@ final class Transport {
     final ClusterClock clock = new ClusterClock();
     final Monitor monitor = new Monitor();
     final Token token;
-    private final Link link;
+    final Link link;
     private final Line line = new Line(PLACES), holds = new Line(Integer.MAX_VALUE), polls = new Line(FEED_PLACES);
     private final Line patientPolls = new Line(PATIENT_PLACES);
     private volatile long pollTime = BRIEF;
@@ -44,7 +44,7 @@ final class Transport {
     volatile long shards = 1;
 
     Transport(Config config) {
-        link = new Link(config.nodes, config.tls, monitor);
+        link = new Link(config.nodes, config.tls, config.cluster, monitor);
         token = new Token(config.token, config.renewToken);
     }
 

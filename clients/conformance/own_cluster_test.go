@@ -1,0 +1,107 @@
+package conformance
+
+import (
+	"net/http"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/verify/devcluster"
+)
+
+// giveAllAddressesTo breaks the device's connections, and counts the requests that then reach the node.
+func (r *rig) giveAllAddressesTo(node *devcluster.Node) *atomic.Int64 {
+	proxy, requests := proxyTo(r.t, node), new(atomic.Int64)
+	r.network.change(func() {
+		r.network.meddle = func(w http.ResponseWriter, request *http.Request) bool {
+			requests.Add(1)
+			proxy.ServeHTTP(w, request)
+			return true
+		}
+	})
+	r.network.setOnline(true)
+	return requests
+}
+
+// keepsAway gives all addresses to a node, and takes them back once a device that was to follow would have stopped asking.
+// It returns the reply to the call that was begun meanwhile.
+func (r *rig) keepsAway(node *devcluster.Node, begin func() (join func() reply)) reply {
+	requests := r.giveAllAddressesTo(node)
+	join := begin()
+	require.Eventually(r.t, func() bool { return requests.Load() >= 9 }, patience/2, 10*time.Millisecond)
+	r.network.change(func() { r.network.meddle = nil })
+	return join()
+}
+
+func (r *rig) clusterOf(node *devcluster.Node) (id string) {
+	require.Eventually(r.t, func() bool {
+		if response, err := r.network.send(r.t.Context(), node.URL()+"/v1/time", "Bearer "+r.token, nil); err == nil {
+			id = response.Header.Get(api.ClusterHeader)
+			response.Body.Close()
+		}
+		return id != ""
+	}, patience, 10*time.Millisecond)
+	return id
+}
+
+// namedCluster tells new devices their cluster. The first hears only a stranger at its start, and the second only a restore.
+func namedCluster(t *testing.T, r *rig) {
+	named, other := object{"cluster": r.clusterOf(r.cluster.Nodes()[0])}, startOtherCluster(t)
+	var d *driver
+	requireApplied(t, r.keepsAway(other, func() func() reply {
+		d = r.start(named)
+		return d.begin("write", object{"key": parcel, "ops": collect("first")})
+	}), collected(1)...)
+	r.requireStored(parcel, "first")
+	d.kill()
+
+	r.restoreInto(other)
+	r.giveAllAddressesTo(other)
+	requireApplied(t, r.start(named).write(parcel, collect("moved")...), collected(2)...)
+	r.requireStored(parcel, "first")
+}
+
+// rehearsedCluster gives all addresses to a restore that was declared a rehearsal.
+func rehearsedCluster(t *testing.T, r *rig) {
+	d, rehearsal := r.start(nil), startOtherCluster(t)
+	r.restoreInto(rehearsal, "--rehearsal")
+	requireApplied(t, d.write(parcel, collect("first")...), collected(1)...)
+	got := r.keepsAway(rehearsal, func() func() reply { return d.begin("get", object{"key": parcel}) })
+	require.Equal(t, "4000", got.Counters["cents"])
+}
+
+// outboxRemembersItsCluster opens a file at a stranger's addresses, then at those of two restores that don't know of each other,
+// and at last moves it to the stranger on purpose.
+func outboxRemembersItsCluster(t *testing.T, r *rig) {
+	settings, _ := withOutbox(t)
+	var d *driver
+	put := func() (join func() reply) {
+		if d != nil {
+			d.do("close", object{})
+			d.kill()
+		}
+		d = r.start(settings)
+		number := d.put(parcel, "scanned")
+		return func() reply { return d.wait(number) }
+	}
+	requireApplied(t, put()(), collected(1)...)
+	stranger := startOtherCluster(t)
+	requireApplied(t, r.keepsAway(stranger, put), collected(2)...)
+
+	for range 2 {
+		restored := startOtherCluster(t)
+		r.restoreInto(restored)
+		r.giveAllAddressesTo(restored)
+		requireApplied(t, put()(), collected(3)...)
+	}
+
+	r.giveAllAddressesTo(stranger)
+	settings["cluster"] = r.clusterOf(stranger)
+	requireApplied(t, put()(), collected(1)...)
+	delete(settings, "cluster")
+	requireApplied(t, put()(), collected(2)...)
+	r.requireStored(parcel, "scanned", "scanned")
+}

@@ -1,0 +1,35 @@
+package com.parcelwise.waybill;
+
+import com.parcelwise.waybill.internal.KeyHash;
+
+/**
+ * How a client is told its cluster, and how an outbox remembers that.
+ *
+ * <p>Both are an id. Once the client has followed a restore, an outbox keeps the first cluster's id too, and a plus sign between them.
+ * Nodes are asked whether they have replaced the first, since a second restore of one backup may not know of the other.
+ */
+final class Clusters {
+    private Clusters() {}
+
+    static boolean isId(String cluster) {
+        return cluster.matches("[A-Za-z0-9_-]{1,64}");
+    }
+
+    /** It leaves out a name that is no id, as a gateway might tell one that would damage a file. */
+    static String textOf(String first, String present) {
+        String text = isId(first) ? first : "";
+        if (!isId(present) || present.equals(text)) {
+            return text;
+        }
+        return text.isEmpty() ? present : text + "+" + present;
+    }
+
+    /** The lineage of a cluster before any recovery, which is a digest in base 64. */
+    static String lineageOf(String cluster) {
+        StringBuilder text = new StringBuilder();
+        for (long digest = KeyHash.of(cluster) | 1; digest != 0; digest <<= 6) {
+            text.append(Token.BASE64.charAt((int) (digest >>> 58)));
+        }
+        return text.toString();
+    }
+}

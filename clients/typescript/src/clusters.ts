@@ -1,0 +1,18 @@
+// How a client is told its cluster, and how an outbox remembers that.
+//
+// Both are an id. Once the client has followed a restore, an outbox keeps the first cluster's id too, and a plus sign between them.
+// Nodes are asked whether they have replaced the first, since a second restore of one backup may not know of the other.
+
+import { hashOf } from "./machine/hash.js";
+
+export const isID = (cluster: string): boolean => /^[\w-]{1,64}$/.test(cluster);
+
+/** It leaves out a name that is no id, as a gateway might tell one that would damage a file. */
+export const textOf = (first: string, present: string): string => [...new Set([first, present])].filter(isID).join("+");
+
+/** The lineage of a cluster before any recovery. */
+export function lineageOf(cluster: string): string {
+  const digest = Buffer.alloc(8);
+  digest.writeBigUInt64BE(hashOf(cluster) | 1n);
+  return digest.toString("base64url");
+}
