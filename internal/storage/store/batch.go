@@ -11,26 +11,19 @@ import (
 	"github.com/parcelwise/waybill/internal/model/entry"
 )
 
-// A batch turns buffered writes into two segments: one of heads and events, and one of completion records.
+// A batch turns buffered writes into segments: one of heads and events, one of completion records, and perhaps an event file.
+// It may hand some of those over to other batches, which run beside it (share.go).
 type batch struct {
-	rows    *rowWriter
-	records *recordWriter
-	// file, if set, takes the events, and rows gets pointers to them.
-	file   *runWriter
-	lender *lender
-	// inherited has pointers that the heads get besides (inherit.go).
-	inherited inheritance
-	// erases is set once a cut may hide events that were saved before.
-	erases bool
-	// view has all that the batch's slots held before.
-	view  *view
-	hides hiding
-	// cuts has those that may hide events in the view's event files.
-	cuts map[sampledRecord]cuts
+	*batchOutput
+	// parts are those that this batch writes.
+	parts batchParts
+	// helpers wait for the segments of the others.
+	helpers []func() ([]*segment, error)
 
 	// pause, if set, is called every so often with about how many bytes of writes are done.
-	pause            func(done int)
-	worked, pausedAt int
+	pause func(done int)
+	// worked counts each write once for each time that it is read, and done a share of it for each.
+	worked, pausedAt, done int
 	// upcoming are the next slot's chunks, which are fetched while this one is worked on.
 	upcoming []chunk
 
@@ -47,6 +40,30 @@ type batch struct {
 	latest              fold
 }
 
+// batchOutput is common to the batches that share a tape. Each field that changes belongs to the one that has its part.
+type batchOutput struct {
+	// view has all that the batch's slots held before.
+	view *view
+
+	records *recordWriter
+
+	// file, if set, takes the events, and rows gets pointers to them, with the file's origin.
+	file   *runWriter
+	origin uint64
+	lender *lender
+
+	rows *rowWriter
+	// inherited has pointers that the heads get besides (inherit.go).
+	inherited *inheritance
+	// erases is set once a cut may hide events that were saved before.
+	erases bool
+	hides  hiding
+	// cuts has those that may hide events in the view's event files.
+	cuts map[sampledRecord]cuts
+}
+
+type batchParts struct{ rows, file, records bool }
+
 // slotWrites has a slot's writes by number: where they are, the first ones decoded, and their two orders.
 type slotWrites struct {
 	places          []place
@@ -59,16 +76,20 @@ var spareSlotWrites = sync.Pool{New: func() any { return &slotWrites{byKey: sort
 
 // newBatch returns a batch, which must be ended.
 func (s *Store) newBatch() *batch {
-	return &batch{
+	output := &batchOutput{
 		rows:    s.newRowWriter(topLevel),
 		records: s.newRecordWriter(),
 		view:    s.current(),
 		hides:   hiding{},
 		cuts:    map[sampledRecord]cuts{},
-		decoded: s.sizes.decoded,
 
-		slotWrites: spareSlotWrites.Get().(*slotWrites),
+		inherited: new(inheritance),
 	}
+	return output.newBatch(batchParts{rows: true, records: true}, s.sizes.decoded)
+}
+
+func (o *batchOutput) newBatch(parts batchParts, decoded int) *batch {
+	return &batch{batchOutput: o, parts: parts, decoded: decoded, slotWrites: spareSlotWrites.Get().(*slotWrites)}
 }
 
 // add writes what one slot has buffered. Slots must come in rising order.
@@ -79,20 +100,20 @@ func (b *batch) add(slot slot, chunks []chunk) {
 
 	b.byClient.each(func(number int, _ bool) {
 		w := b.read(chunks, number)
+		if !b.needsKeys() {
+			b.fetchUpcoming()
+		}
 		b.records.add(&record{slot, w.Client, w.Seq, w.Completion})
 	})
 	var erased bool
 	b.byKey.each(func(number int, last bool) {
 		w := b.read(chunks, number)
-		if len(b.upcoming) > 0 {
-			prefetch.Slice(b.upcoming[0])
-			b.upcoming = b.upcoming[1:]
-		}
+		b.fetchUpcoming()
 		b.latest.add(w.Head)
 		if w.Erases() {
 			erased, b.events, b.drops = true, b.events[:0], b.drops[:0]
 		}
-		b.gatherEvents(w, b.lender.firstOf(number))
+		b.gatherEvents(w, b.ownLender().firstOf(number))
 		if last {
 			b.addRow(&head{point: point{slot, w.Key}, value: b.latest.take()}, erased)
 			erased = false
@@ -101,11 +122,34 @@ func (b *batch) add(slot slot, chunks []chunk) {
 	b.mayPause()
 }
 
+func (b *batch) needsKeys() bool { return b.parts.rows || b.parts.file }
+
+func (b *batch) fetchUpcoming() {
+	if len(b.upcoming) > 0 {
+		prefetch.Slice(b.upcoming[0])
+		b.upcoming = b.upcoming[1:]
+	}
+}
+
+func (b *batch) ownLender() *lender {
+	if !b.parts.file {
+		return nil
+	}
+	return b.lender
+}
+
 // prefetchEncoders follows sort. A checkpoint yields after about every slot, and mostly goes on with another processor.
 func (b *batch) prefetchEncoders() {
-	if len(b.places) >= compact.WorthPrefetch && b.file != nil {
+	if len(b.places) < compact.WorthPrefetch || b.file == nil {
+		return
+	}
+	if b.parts.records {
 		b.records.prefetchEncoder()
+	}
+	if b.parts.rows {
 		b.rows.heads.prefetchEncoder()
+	}
+	if b.parts.file {
 		b.file.prefetchEncoder()
 	}
 }
@@ -143,11 +187,11 @@ func (b *batch) sort(chunks []chunk) {
 				break
 			}
 			b.places = append(b.places, at)
-			b.lender.countWrite(len(w.Events))
-			if len(w.Key) > 0 {
+			b.ownLender().countWrite(len(w.Events))
+			if len(w.Key) > 0 && b.needsKeys() {
 				b.byKey.add(w.Key, number)
 			}
-			if w.Completes() {
+			if w.Completes() && b.parts.records {
 				b.byClient.add(w.Client, number)
 			}
 		}
@@ -186,20 +230,43 @@ func (b *batch) count(bytes int) {
 }
 
 func (b *batch) mayPause() {
-	const passes = 3 // Add reads each write so many times.
-	b.pausedAt = b.worked
+	passes := 2 // Add reads each write so many times.
+	if b.parts.records && b.needsKeys() {
+		passes++
+	}
+	b.done, b.pausedAt = b.done+(b.worked-b.pausedAt)/passes, b.worked
 	if b.pause != nil {
-		b.pause(b.worked / passes)
+		b.pause(b.done)
 	}
 }
 
-// addRow writes a record's head with what was gathered for it. An empty head is written only to hide older ones.
+// addRow writes a record's head with what was gathered for it. An empty head has no events, and is written only to hide older ones.
 func (b *batch) addRow(h *head, erased bool) {
 	var cuts cuts
-	if erased = erased || len(h.value) == 0; erased || len(b.drops) > 0 {
-		if cuts = b.applyDrops().cuts(); erased {
-			cuts = erasure
-		}
+	if len(b.drops) > 0 {
+		cuts = b.applyDrops().cuts()
+	}
+	if len(h.value) == 0 {
+		erased, b.events = true, b.events[:0]
+	}
+	if erased {
+		cuts = erasure
+	}
+	if !ascend(b.events) {
+		b.sortEvents()
+	}
+	if b.parts.file && len(b.events) > 0 {
+		b.file.addEvents(h.point, b.events, b.lender)
+	}
+	if b.parts.rows {
+		b.addHead(h, cuts)
+	}
+	b.events = b.events[:0]
+}
+
+// addHead also writes the gathered events, or the pointers to them. Those are in order of field and position.
+func (b *batch) addHead(h *head, cuts cuts) {
+	if len(cuts) > 0 {
 		if !b.view.mayHaveBelow(h.point, topLevel, nil) {
 			cuts = nil
 		} else {
@@ -213,30 +280,19 @@ func (b *batch) addRow(h *head, erased bool) {
 	} else if len(b.inherited.byKey) > 0 {
 		b.inherited.beginRecord(h.key)
 	}
-	if len(h.value) > 0 || len(cuts) > 0 {
-		b.rows.addHead(h, cuts)
-		b.addEvents(h.point)
-		b.inherited.addBefore(nil, &b.rows.events)
+	if len(h.value) == 0 && len(cuts) == 0 {
+		return
 	}
-	b.events = b.events[:0]
-}
-
-// addEvents writes the gathered events in order of field and position.
-func (b *batch) addEvents(record point) {
-	if !ascend(b.events) {
-		b.sortEvents()
-	}
-	if b.file != nil && len(b.events) > 0 {
-		b.file.addEvents(record, b.events, b.lender)
-	}
+	b.rows.addHead(h, cuts)
 	for i := range b.events {
 		if e := &b.events[i]; b.file == nil {
 			b.rows.events.addEvent(e)
 		} else {
 			b.inherited.addBefore(e, &b.rows.events)
-			b.rows.events.addPointer(e.field, e.position, pointer{b.file.highest, 1})
+			b.rows.events.addPointer(e.field, e.position, pointer{b.origin, 1})
 		}
 	}
+	b.inherited.addBefore(nil, &b.rows.events)
 }
 
 func compareEvents(a, b *event) int {
@@ -269,29 +325,34 @@ func (b *batch) sortEvents() {
 	b.events = slices.CompactFunc(sorted, func(a, b event) bool { return a.position == b.position && bytes.Equal(a.field, b.field) })
 }
 
-// end returns the batch's segments.
-func (b *batch) end() ([]*segment, error) {
+// end returns the segments of the batch, and of those that it has handed parts to.
+func (b *batch) end() (added []*segment, err error) {
 	spareSlotWrites.Put(b.slotWrites)
 	b.slotWrites = nil
-	rows, err := b.rows.end()
-	if b.file != nil {
-		var file []*segment
-		file, err = b.file.endUnless(err)
-		rows = append(rows, file...)
+	take := func(more []*segment, failure error) { added, err = append(added, more...), cmp.Or(err, failure) }
+	if b.parts.rows {
+		take(b.rows.end())
+		b.hides.addEventFiles(b.view.files, b.cuts)
 	}
-	if err != nil {
+	if b.parts.file {
+		take(b.file.endUnless(err))
+	}
+	if b.parts.records && err != nil {
 		b.records.abort()
-		b.records.store.abandon(rows)
-		return nil, err
+	} else if b.parts.records {
+		take(b.records.end())
 	}
-	records, err := b.records.end()
+	for _, await := range slices.Backward(b.helpers) {
+		take(await())
+	}
 	if err != nil {
-		b.records.store.abandon(rows)
+		b.records.store.abandon(added)
 		return nil, err
 	}
-	b.hides.addEventFiles(b.view.files, b.cuts)
-	for _, added := range rows {
-		added.hides = b.hides
+	for _, segment := range added {
+		if segment.level != recordsLevel {
+			segment.hides = b.hides
+		}
 	}
-	return append(rows, records...), nil
+	return added, nil
 }

@@ -49,18 +49,16 @@ func (s *Store) checkpoint(frozen *tape, c state.Checkpoint, summaries map[uint3
 	}
 	shards, b := frozen.shards(), s.newBatch()
 	if c.Formats.Uses(cluster.Format9) {
-		origin := s.lastNumber.Add(1)
+		b.origin, b.parts.file = s.lastNumber.Add(1), true
 		b.rows.events.headsCarry = true
 		b.rows.events.joinPointersInto(b.view.files)
-		if b.file = s.newRunWriter(origin, origin, 0); c.Borrow != nil {
+		if b.file = s.newRunWriter(b.origin, b.origin, 0); c.Borrow != nil {
 			b.lender = s.newLender(b.file, c.Borrow)
 		}
 	}
 	tenancies := s.tenancies(b.view, shards, summaries)
 	slices.SortFunc(shards, func(a, b uint32) int { return cmp.Compare(tenancies[a].slot, tenancies[b].slot) })
-	pause := plan.follower()
-	b.pause = func(done int) { pause(float64(done) / plan.size) }
-	b.addTape(frozen, shards, tenancies)
+	b.addTape(&tapeWork{frozen, tenancies, plan}, shards)
 	added, err := b.end()
 	if err := cmp.Or(err, awaitBeside(), s.interleave()); err != nil {
 		return err
@@ -101,21 +99,31 @@ func (s *Store) tenancies(v *view, written []uint32, summaries map[uint32]state.
 	return tenancies
 }
 
-func (b *batch) addTape(frozen *tape, shards []uint32, tenancies map[uint32]tenancy) {
+// tapeWork is what all batches of a checkpoint have to do.
+type tapeWork struct {
+	frozen    *tape
+	tenancies map[uint32]tenancy
+	plan      schedule
+}
+
+func (b *batch) addTape(work *tapeWork, shards []uint32) {
+	pause := work.plan.follower()
+	b.pause = func(done int) { pause(float64(done) / work.plan.size) }
 	var chunks, upcoming []chunk
 	for i, shard := range shards {
-		if i == 0 {
-			upcoming = frozen.backlog(shard).appendChunks(nil)
+		if b.shareIfBehind(work, shards[i:]); i == 0 {
+			upcoming = work.frozen.backlog(shard).appendChunks(nil)
 		}
 		chunks, upcoming = upcoming, chunks[:0]
 		if i+1 < len(shards) {
-			upcoming = frozen.backlog(shards[i+1]).appendChunks(upcoming)
+			upcoming = work.frozen.backlog(shards[i+1]).appendChunks(upcoming)
 		}
-		if b.upcoming = upcoming; b.file != nil {
-			b.inherited.beginSlot(frozen.notes.take(tenancies[shard].slot))
+		slot := work.tenancies[shard].slot
+		if b.upcoming = upcoming; b.file != nil && b.parts.rows {
+			b.inherited.beginSlot(work.frozen.notes.take(slot))
 		}
-		b.add(tenancies[shard].slot, chunks)
-		b.lender.lend(shard)
+		b.add(slot, chunks)
+		b.ownLender().lend(shard)
 	}
 }
 

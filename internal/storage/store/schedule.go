@@ -15,6 +15,8 @@ const (
 	// A checkpoint that is behind never rests. Go would let it hold a processor for 10 ms, along with that processor's
 	// timers and ready goroutines. So it yields after longestHold: journal/busy-rounds.md.
 	longestHold = 300 * time.Microsecond
+	// On a busy node that leaves it under half of a processor. So once it lags by farBehind, it yields only after longestLateHold.
+	farBehind, longestLateHold = 0.3, 2 * time.Millisecond
 )
 
 // A schedule spreads a checkpoint over the time until the next, so that it takes a level share of the processors and the disk.
@@ -33,16 +35,20 @@ func (s *Store) newSchedule(frozen *tape, room int64) schedule {
 
 // due returns the share of the work that should be done by now.
 func (p schedule) due() float64 {
-	byWrites := float64(p.store.Buffered()) / (aimedShare * p.room)
 	byTime := time.Since(p.began).Seconds() / min(p.size/slowestSpeed, longestCheckpoint.Seconds())
-	return max(byWrites, byTime)
+	return max(p.dueByWrites(), byTime)
 }
+
+func (p schedule) dueByWrites() float64 { return float64(p.store.Buffered()) / (aimedShare * p.room) }
+
+// lag returns the share of the work by which the writes are ahead of a checkpoint.
+func (p schedule) lag(done float64) float64 { return p.dueByWrites() - done }
 
 // follower returns the pause for one goroutine. That does not rest while a snapshot waits for the checkpoint to end.
 func (p schedule) follower() (pause func(done float64)) {
 	pace, yielded := pacer{time.Now()}, time.Now()
 	return func(done float64) {
-		if time.Since(yielded) >= longestHold {
+		if held := time.Since(yielded); held >= longestLateHold || held >= longestHold && p.lag(done) < farBehind {
 			runtime.Gosched()
 			yielded = time.Now()
 		}
