@@ -2,10 +2,12 @@ package session
 
 import (
 	"cmp"
+	"encoding/base64"
+	"encoding/binary"
 	"regexp"
 	"strings"
 
-	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/api"
 )
 
 var clusterText = regexp.MustCompile(`^[\w-]{1,64}(\+[\w-]{1,64})?$`)
@@ -31,7 +33,8 @@ func (s *Session) keepTo(text string) {
 	if first, restored, _ := strings.Cut(text, "+"); first != "" {
 		s.cluster.take(first)
 		s.cluster.take(cmp.Or(restored, first))
-		s.links.lineage = cluster.FirstLineage(first).String()
+		// That is the first cluster's lineage before any recovery.
+		s.links.lineage = base64.RawURLEncoding.EncodeToString(binary.BigEndian.AppendUint64(nil, api.HashOf(first)|1))
 	}
 }
 
