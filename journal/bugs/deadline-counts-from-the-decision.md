@@ -1,17 +1,20 @@
 # deadline-counts-from-the-decision
 
-**State.** Fixed in part.
+**State.** Fixed.
 
 **Found by** an independent test of 1.4.0.
 
 **How it showed.** Both followers' disks stalled for 8 s while a write gave a record 10 s to live. The record was gone 2 s after the write was answered.
+A first fix covered only pauses between commits, under one owner. A life was still short if its write stood in a queue that moved steadily, or if another replica, or a restarted one, committed it.
 
 **Cause.** The deadline is fixed when the owner decides the write, and the odometer ran on while the entry waited for its commit.
 
-**Fix.** While an entry with a deadline waits, [the odometer leaves out](../time-that-counts.md) each pause between commits, less its first second. An owner that has lost its term meanwhile, and later commits that entry itself, counts from then.
+**Fix.** [The odometer](../time-that-counts.md) gets no further than a second beyond an entry that sets a deadline, until that entry is known to have committed.
+An owner holds it back itself. Any other replica counts from a second before it learns of the commit, unless a replica that knew earlier has told it the entry's age.
 
-**Cost.** Such a stall puts off the shard's other deadlines too.
+**Cost.** Such a wait puts off the shard's other deadlines too. While writes with `expire` keep taking 3 s to commit, the shard's deadlines run at a third of their pace.
+Nodes of 1.4.0 tell ages by the old rule, so a life can still be short during an upgrade.
 
-**What is left.** A life can still be short by the time that its write spent in a queue of entries that commit steadily, or if another replica, or a restarted one, commits the write long after it was made.
-
-**Test.** `TestALifeCountsFromACommitThatWaitedForDisks` and `TestALifeCountsFromACommitThatWaitedForAMajority` in `verify/sim`. `test/known/deadline-counts-from-the-decision` shows what is left, and is expected to fail.
+**Test.** The `TestALifeCountsFromACommit...` in `verify/sim`, and `TestALifeCountsFromACommitThatWaitedInAQueue` in `engine/owner`. Every seed now also counts each life from when its write applied.
+That check found one more case: the owner read a large record's new deadline from a head that it had already given to the cache, and so could miss it. It now reads what it logs.
+It also showed that the owner and its heir each took a second. They now share one.

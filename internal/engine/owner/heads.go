@@ -164,8 +164,8 @@ func (o *Owner) change(h *head, effect *record.Effect, w *entry.Write) {
 	o.env.Cache.Set(o.cacheKey(h.id), h.latest, h.entry)
 	if record.Marked(w.Head) {
 		o.applied.Expiring, o.deadlineSet = true, o.env.Now.Mono
-		if set := record.ExpiresAt(h.latest); set != 0 && set != deadline {
-			o.standstill.deadlineEntry = open.number
+		if set := record.ExpiresAt(w.Head); set != 0 && set != deadline {
+			o.standstill.noteDeadline(open)
 		}
 	}
 	w.Key, w.Events = h.key, effect.Events

@@ -112,7 +112,6 @@ func (o *Owner) Propose(hasRoom func() bool, propose func(data []byte) error) er
 // in the store. This is the only place where a write is first acknowledged.
 func (o *Owner) Applied() {
 	o.leaveOutStandstill()
-	o.standstill.progress = o.env.Now.Mono
 	e := o.pending.pop()
 	o.pending.applied = e.number
 	o.grow(-e.size)

@@ -54,8 +54,10 @@ func (h host) applyWrites(data []byte) error {
 	env.Time = max(env.Time, state.Times.Time)
 	env.Store.Apply(state.Shard, data)
 	env.Stale.Applied(state.Shard, data)
+	if state.Expiring {
+		h.countFromLateCommit(data)
+	}
 	if h.raft.Leads() {
-		h.leader.ownership.countFromLateCommit()
 		h.leader.ownership.applied()
 	}
 	return nil

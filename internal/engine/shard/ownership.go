@@ -27,9 +27,6 @@ type ownership struct {
 	// returned has the calls that an owner gave back when it resigned.
 	returned []*call.Call
 
-	// leftDeadlineIn is the last term in which this replica resigned while a deadline waited to commit.
-	leftDeadlineIn uint64
-
 	// These are the replica's.
 	got    *clock.Moment
 	proofs *stale.Proofs
@@ -67,9 +64,6 @@ func (o *ownership) begin() {
 func (o *ownership) resign() {
 	if o.owner != nil {
 		o.returned = append(o.returned, o.owner.Resign()...)
-		if term, waits := o.owner.DeadlineWaits(); waits {
-			o.leftDeadlineIn = term
-		}
 		*o.got = o.lastEntry()
 		o.owner, o.suspended = nil, false
 	}

@@ -54,6 +54,18 @@ func Lapsed(head []byte, times *entry.Times) bool {
 	return !times.Unmetered && Expired(head, times.Odometer())
 }
 
+// SetsDeadline reports whether a log entry may set a deadline. A head does not show whether it has only kept one.
+// But a new deadline is whole seconds after the entry's odometer, and a kept one hardly ever is.
+func SetsDeadline(data []byte) bool {
+	var w entry.Write
+	for r := entry.Read(data); r.Next(&w); {
+		if at, now := ExpiresAt(w.Head), r.Times.Odometer(); at > now && (at-now)%uint64(time.Second.Microseconds()) == 0 {
+			return true
+		}
+	}
+	return false
+}
+
 // AppendExpiry starts a head that replaces one with the deadline was.
 func AppendExpiry(buf []byte, was, is uint64) []byte {
 	if was == 0 && is == 0 {

@@ -17,6 +17,8 @@ type deadline struct {
 	due           uint64
 	life          time.Duration
 	sent, applied time.Duration
+	// restored means that applied is only when a new generation took it over.
+	restored bool
 }
 
 // setDeadline returns what an operation of a write leaves, and its result.
@@ -25,7 +27,7 @@ func setDeadline(op *api.Expire, wr *write, e *loggedEntry) (deadline, *api.Resu
 		return deadline{}, &api.Result{Result: &api.Result_ExpiresAt{}}
 	}
 	life := uint64(op.TtlSeconds) * 1e6
-	return deadline{due: e.times.Odometer() + life, life: micros(life), sent: wr.stamp.sent, applied: e.applied},
+	return deadline{due: e.times.Odometer() + life, life: micros(life), sent: wr.stamp.sent, applied: e.applied, restored: e.restored()},
 		&api.Result{Result: &api.Result_ExpiresAt{ExpiresAt: e.times.Time + life}}
 }
 
@@ -82,6 +84,9 @@ func (w *world) checkErasedOnTime(key string, d deadline, e *loggedEntry) {
 	}
 	if lived := w.now - d.sent; w.mostCounted(lived) < d.life {
 		w.violate(OnTime, "%s is erased after %v of its %v", key, lived, d.life)
+	}
+	if lived := w.now - d.applied; !d.restored && w.mostCounted(lived)+time.Second < d.life {
+		w.violate(OnTime, "%s is erased %v after its write applied, which gave it %v", key, lived, d.life)
 	}
 }
 

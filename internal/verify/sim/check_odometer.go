@@ -1,7 +1,7 @@
 package sim
 
 import (
-	"slices"
+	"cmp"
 	"time"
 
 	"github.com/parcelwise/waybill/internal/base/timeout"
@@ -53,12 +53,11 @@ type standing struct {
 	opened   time.Duration
 	// seenOpen is set while the last owner that a watch has found was serving.
 	seenOpen bool
-	// waitsBehind was the last entry when others began to wait for their commit, at waitsFrom.
-	waitsBehind *loggedEntry
-	waitsFrom   time.Duration
+	// waiting has the entries with a deadline that have yet to commit, and the last watch before each came.
+	waiting map[raftlog.EntryID]time.Duration
 }
 
-// mayStand reports whether a shard is closed, has only just opened, or has committed nothing for a second although a deadline waits.
+// mayStand reports whether a shard is closed, has only just opened, or has had a deadline waiting for a second.
 func (w *world) mayStand(l *ledger, owner *shard.Replica) bool {
 	s := &l.standing
 	// A new generation starts closed, and its first owner may open between two watches.
@@ -72,10 +71,15 @@ func (w *world) mayStand(l *ledger, owner *shard.Replica) bool {
 	} else if counted := micros(l.last.times.Odometer() - s.closedAt.times.Odometer()); s.closedAt.times.Fence != 0 && counted > w.mostCounted(0) {
 		w.violate(OnTime, "the odometer of shard %d has counted %v while the shard was closed", l.shard, counted)
 	}
-	if !slices.ContainsFunc(owner.Log().Unapplied(), hasDeadline) || s.waitsBehind != l.last {
-		s.waitsBehind, s.waitsFrom = l.last, w.now
+	waiting, waitsFrom := map[raftlog.EntryID]time.Duration{}, w.now
+	for _, e := range owner.Log().Unapplied() {
+		if hasDeadline(e) {
+			waiting[e.EntryID] = cmp.Or(s.waiting[e.EntryID], w.now-watchPeriod)
+			waitsFrom = min(waitsFrom, waiting[e.EntryID])
+		}
 	}
-	return s.opened != 0 && w.now < s.opened+timeout.Longest || w.now-s.waitsFrom >= time.Second-2*watchPeriod
+	s.waiting = waiting
+	return s.opened != 0 && w.now < s.opened+timeout.Longest || w.now-waitsFrom >= time.Second-2*watchPeriod
 }
 
 func hasDeadline(e raftlog.Entry) bool {

@@ -60,23 +60,31 @@ func TestALaggardThatTakesOverAtOncePutsOffNoDeadline(t *testing.T) {
 }
 
 // A voter whose log ends with an old entry must not lend its age to a newer one, or a start on fast clocks would pass for time.
+// A further write saves the heir's knowledge that the deadline has committed, so it has no other reason to count from later.
 func TestTheAgeOfAnEarlierEntryShortensNoLife(t *testing.T) {
-	tell(t, 3, func(s script) {
-		owner, heir, behind := s.cast()
-		s.apply(owner)
-		s.runFor(time.Second)
-		s.isolate(behind, 21*time.Second)
-		s.runFor(20 * time.Second)
-		wr := s.applyFor(owner, 30*time.Second)
-		for _, m := range []*machine{owner, heir} {
-			m.stop(killed)
-			m.setClock(time.Hour)
-			m.start()
-		}
-		s.until("it has the wrong time", heir.process.tellsTime)
-		owner.stop(killed)
-		s.lives(heir, wr, 30*time.Second, putOffBy(0))
-	})
+	for _, further := range []bool{false, true} {
+		t.Run(fmt.Sprint(further), func(t *testing.T) {
+			tell(t, 3, func(s script) {
+				owner, heir, behind := s.cast()
+				s.apply(owner)
+				s.runFor(time.Second)
+				s.isolate(behind, 21*time.Second)
+				s.runFor(20 * time.Second)
+				wr := s.applyFor(owner, 30*time.Second)
+				if further {
+					s.apply(owner)
+				}
+				for _, m := range []*machine{owner, heir} {
+					m.stop(killed)
+					m.setClock(time.Hour)
+					m.start()
+				}
+				s.until("it has the wrong time", heir.process.tellsTime)
+				owner.stop(killed)
+				s.lives(heir, wr, 30*time.Second, putOffBy(0))
+			})
+		})
+	}
 }
 
 // Off the fast path, the log shows a new entry only at the round's end. Until then it seems to end with the one whose age is told.

@@ -61,3 +61,49 @@ func TestAWaitingWriteThatSetsNoDeadlinePutsNoneOff(t *testing.T) {
 		s.lives(owner, set, 25*time.Second, 0)
 	})
 }
+
+func TestALifeCountsFromACommitByAnOwnerThatHasRestarted(t *testing.T) {
+	tell(t, 7, func(s script) {
+		owner, first, second := s.cast()
+		wr := s.stampedFor(owner, 20*time.Second)
+		s.isolate(first, 15*time.Second)
+		s.isolate(second, 30*time.Second)
+		s.submit(owner, wr.copy(), wr, nil)
+		s.runFor(2 * time.Second)
+		owner.restart(killed, time.Second)
+		s.runFor(13 * time.Second)
+		s.livesOnceApplied(owner, 20*time.Second)
+	})
+}
+
+// One follower gets the entry, and the owner dies before it hears of that. The other follower is away for long.
+func TestALifeCountsFromACommitByAnHeir(t *testing.T) {
+	tell(t, 7, func(s script) {
+		owner, first, second := s.cast()
+		wr, last := s.stampedFor(owner, 20*time.Second), owner.process.core.Replica(0).Log().Last()
+		owner.stall(time.Second)
+		s.isolate(second, 15*time.Second)
+		s.submit(owner, wr.copy(), wr, nil)
+		s.until("a follower has the entry", func() bool { return last.Before(first.process.core.Replica(0).Log().Last()) })
+		owner.stop(powerCut)
+		s.runFor(14 * time.Second)
+		s.Zero(s.deadline(s.keys[0]).due)
+		s.livesOnceApplied(first, 20*time.Second)
+	})
+}
+
+func TestAnOwnerAndItsHeirShareOneSecondOfGrace(t *testing.T) {
+	tell(t, 7, func(s script) {
+		owner, first, second := s.cast()
+		wr := s.stampedFor(owner, 20*time.Second)
+		s.isolate(first, 15*time.Second)
+		s.isolate(second, 30*time.Second)
+		s.submit(owner, wr.copy(), wr, nil)
+		s.runFor(600 * time.Millisecond)
+		s.submitWrite(owner, s.stamped(owner))
+		s.runFor(14 * time.Second)
+		s.until("the write applies", func() bool { return s.deadline(s.keys[0]).due != 0 })
+		waited := s.now - wr.stamp.sent
+		s.Less(waited-s.lostTime(), 1100*time.Millisecond)
+	})
+}

@@ -107,6 +107,11 @@ var plantedTimeBugs = []plantedBug{
 
 	// The odometer.
 	{
+		name: "heir-counts-from-the-decision", breaks: OnTime, script: "TestALifeCountsFromACommitByAnHeir",
+		file: "engine/shard/age.go",
+		old:  "r.got = max(r.got, from)", new: "",
+	},
+	{
 		name: "no-age-is-heard", breaks: OnTime, script: "TestFaultsOfEachNodeInTurnPutOffNoDeadline",
 		file: "engine/shard/age.go",
 		old:  "m.Age != 0 &&", new: "false &&",
