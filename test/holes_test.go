@@ -58,14 +58,18 @@ func (q queues) add(key string) {
 
 // makeHoles stops a node, and takes one record's event out of its copy of each of some shards.
 func (q queues) makeHoles(node *devcluster.Node, shards ...uint32) {
+	q.makeHolesIn("harmed/", node, shards...)
+}
+
+func (q queues) makeHolesIn(name string, node *devcluster.Node, shards ...uint32) {
 	require.NoError(q.t, node.Stop())
 	for _, shard := range shards {
 		s, _, err := store.Open(store.Config{Dir: filepath.Join(node.Dir, "data", "store"), Simulation: &store.Simulation{Pack: 4096, FanIn: 8}})
 		require.NoError(q.t, err)
 		taken := false
 		require.NoError(q.t, s.MakeHoles(shard, func(key string) bool {
-			taken = taken || strings.HasPrefix(key, "harmed/")
-			return strings.HasPrefix(key, "harmed/")
+			taken = taken || strings.HasPrefix(key, name)
+			return strings.HasPrefix(key, name)
 		}))
 		require.True(q.t, taken, "%s has no event file with the record of shard %d", node.Name, shard)
 	}

@@ -31,6 +31,10 @@ func source(id uint32) func(*core.Core) *shard.Replica {
 
 // withSnapshot pins the replica that pick returns, for as long as use runs.
 func (t *transfer) withSnapshot(id uint32, pick func(*core.Core) *shard.Replica, use func(shard.Summary, state.Snapshot) error) error {
+	return t.withExport(id, pick, t.node.store.Export, use)
+}
+
+func (t *transfer) withExport(id uint32, pick func(*core.Core) *shard.Replica, export func(uint32) state.Snapshot, use func(shard.Summary, state.Snapshot) error) error {
 	n := t.node
 	leave, err := takePlace(t.ctx(), n.host.snapshots.copying)
 	if err != nil {
@@ -45,10 +49,7 @@ func (t *transfer) withSnapshot(id uint32, pick func(*core.Core) *shard.Replica,
 			return nil
 		}
 		summary = *replica.Summary()
-		if replica.Lost() { // Only a forced recovery picks such a one.
-			return n.store.ExportRemains(id)
-		}
-		return n.store.Export(id)
+		return export(id)
 	})
 	if snapshot == nil {
 		return errors.Join(fmt.Errorf("this node has no usable replica of shard %d", id), err)

@@ -63,6 +63,8 @@ func (n *Node) newQueryClient() *http.Client {
 	return &http.Client{Transport: byname.Follow{RoundTripper: transport}}
 }
 
+var errUnknownQuery = errors.New("knows no such query")
+
 // postQuery returns the reply from an address and path, if that begins within patience.
 func (n *Node) postQuery(ctx context.Context, target string, query []byte, patience time.Duration) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, patience+timeout.SlowClient)
@@ -85,6 +87,9 @@ func (n *Node) postQuery(ctx context.Context, target string, query []byte, patie
 	defer response.Body.Close()
 	if response.StatusCode == http.StatusTooManyRequests {
 		return nil, errBusy
+	}
+	if response.StatusCode == http.StatusNotFound {
+		return nil, fmt.Errorf("%s %w", target, errUnknownQuery)
 	}
 	if response.StatusCode != http.StatusOK || uint64(response.ContentLength) > maxQuerySize {
 		return nil, fmt.Errorf("%s answered a query with %s", target, response.Status)

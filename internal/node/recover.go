@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/control/admin"
 	"github.com/parcelwise/waybill/internal/control/backup/feed"
@@ -44,14 +45,31 @@ func (t *transfer) sendHoles() error {
 	if err != nil {
 		return err
 	}
+	others, err := t.fullFilling(id)
+	if err != nil {
+		return err
+	}
 	out := t.stream()
-	err = t.node.store.EachHole(id, t.pulseSeldom(out), func(key, field string, first, last uint64) error {
+	fill := others.filler(func(key, field string, first, last uint64) error {
 		return out.JSON(feed.Hole{Key: key, Field: field, First: first, Last: last})
+	})
+	pulse := t.pulseSeldom(out)
+	err = t.node.store.EachHole(id, pulse, func(key, field string, first, last uint64) error {
+		return fill(key, field, first, last, func(*api.Event) error { return pulse() })
 	})
 	if err != nil {
 		return err
 	}
 	return out.End()
+}
+
+// fullFilling needs the word of every member, or a recovery could give up more events than it has listed.
+func (t *transfer) fullFilling(id uint32) (*filling, error) {
+	f, err := t.node.newFilling(t.ctx(), id)
+	if err != nil {
+		return nil, err
+	}
+	return f, f.silent
 }
 
 // revive founds a generation of a shard from this node's superseded replica. It makes a copy, so
@@ -78,9 +96,23 @@ func (t *transfer) revive() error {
 		}
 		return replica
 	}
-	return t.withSnapshot(id, survivor, func(summary shard.Summary, snapshot state.Snapshot) error {
-		out := t.stream()
-		staged, err := t.restage(id, snapshot, out)
+	export := t.node.store.Export
+	var out *feed.Writer
+	if t.node.store.LacksOnlyEvents(id) {
+		others, err := t.fullFilling(id)
+		if err != nil {
+			return err
+		}
+		fill := others.filler(func(_, _ string, _, _ uint64) error { return nil })
+		export = func(id uint32) state.Snapshot {
+			return t.node.store.ExportRemains(id, func(key, field string, first, last uint64, give func(*api.Event) error) error {
+				return errors.Join(fill(key, field, first, last, give), out.Pulse(), t.control.Flush())
+			})
+		}
+	}
+	return t.withExport(id, survivor, export, func(summary shard.Summary, snapshot state.Snapshot) error {
+		out = t.stream()
+		staged, err := t.node.restage(id, snapshot, pulse{t, out})
 		if err != nil {
 			return err
 		}
@@ -116,17 +148,17 @@ func (t *transfer) checkFence() (wasAhead *time.Duration, _ error) {
 	return wasAhead, errors.Join(refusal, err)
 }
 
-// restage copies a snapshot within the store. Out gets signs of life meanwhile.
-func (t *transfer) restage(id uint32, snapshot state.Snapshot, out *feed.Writer) (state.Staged, error) {
+// restage copies a snapshot within the store. Watch sees it pass, and may end it.
+func (n *Node) restage(id uint32, snapshot state.Snapshot, watch io.Writer) (state.Staged, error) {
 	reader, writer := io.Pipe()
 	var copying sync.WaitGroup
 	copying.Go(func() {
-		_, err := snapshot.WriteTo(io.MultiWriter(writer, pulse{t, out}))
+		_, err := snapshot.WriteTo(io.MultiWriter(writer, watch))
 		writer.CloseWithError(err)
 	})
 	defer copying.Wait()
 	defer reader.Close()
-	staged, err := t.node.store.Stage(id, reader)
+	staged, err := n.store.Stage(id, reader)
 	if err != nil {
 		return nil, fmt.Errorf("copying the replica: %w", err)
 	}

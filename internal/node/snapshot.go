@@ -204,7 +204,10 @@ func (h *host) receiveSnapshot(r io.Reader) (installed bool, _ error) {
 	} else if err != nil {
 		return false, err
 	}
+	return n.install(summary, staged), nil
+}
 
+func (n *Node) install(summary shard.Summary, staged state.Staged) (installed bool) {
 	verdict := make(chan bool, 1)
 	n.inbox.addDone(func() {
 		n.core.ReceiveSnapshot(summary, staged, func(installed bool) { verdict <- installed })
@@ -213,7 +216,7 @@ func (h *host) receiveSnapshot(r io.Reader) (installed bool, _ error) {
 	case installed = <-verdict:
 	case <-n.failed.Done():
 	}
-	return installed, nil
+	return installed
 }
 
 func readSummary(r io.Reader) (shard.Summary, error) {

@@ -37,7 +37,7 @@ type Loss struct {
 	Unsure []shard.UnsureWrite
 	// Overwritten counts the survivor's writes that another node knows never to have committed. They are left out.
 	Overwritten int
-	// HasHoles means that no replica is sound, and that the survivor lacks some events. EachHole lists them.
+	// HasHoles means that the survivor lacks some events. EachHole lists those that no other copy has either.
 	HasHoles bool
 	// SetAside says which nodes may have more of it in data that they set aside. It is the same for all the losses of one look.
 	SetAside []string
@@ -161,14 +161,15 @@ func (r *remote) losses(ctx context.Context, inDoubt InDoubt) (losses []Loss, er
 	for i, all := range remains {
 		loss := Loss{Shard: uint32(i), generation: view.Shards[i].Generation, by: by}
 		best, lost := shard.Survivor(all, loss.generation)
-		if best < 0 {
-			all = shard.AllButEvents(all)
-			best, _ = shard.Survivor(all, loss.generation)
-			loss.HasHoles = best >= 0
+		// A damaged copy with a longer log gets its missing events from the others, so it loses less than a sound one would.
+		filled := shard.AllButEvents(all)
+		if longer, _ := shard.Survivor(filled, loss.generation); best < 0 || all[best].Last.Before(filled[longer].Last) {
+			all, best = filled, longer
 		}
 		if best >= 0 {
 			loss.reviveFrom(all, best, terms[loss.Shard], inDoubt)
 			loss.Survivor = view.Names[loss.node]
+			loss.HasHoles = slices.ContainsFunc(all, func(r shard.Remains) bool { return r.Replica.Node() == loss.node && r.LacksOnlyEvents })
 		}
 		// The nodes answer one after another, and a shard that has an owner may be on the move between them.
 		if lost && !view.Shards[i].Serves {

@@ -45,3 +45,19 @@ func (c *Core) AppliedSince(snapshot shard.Summary, through uint64) func() ([]by
 		return nil, io.EOF
 	}
 }
+
+// RemainsOf returns the summary of this node's replica of a shard, lost or not, or nil. It also says whether that knows of a leader.
+func (c *Core) RemainsOf(id uint32) (_ *shard.Summary, hasLeader bool) {
+	if int(id) >= len(c.slots) || c.slots[id].replica == nil {
+		return nil, false
+	}
+	r := c.slots[id].replica
+	leader, _ := r.Leader()
+	return new(*r.Summary()), leader != 0
+}
+
+// SharesHistory reports whether another node's replica is a fellow of this node's, and all that both have applied is the same.
+func (c *Core) SharesHistory(other *shard.Summary) bool {
+	r := c.slots[other.Shard].replica
+	return r != nil && r.SharesHistory(other)
+}

@@ -101,3 +101,10 @@ func (r *repair) wishToMend(m membership.Member) {
 func (r *Replica) MendsWith(applied raftlog.EntryID) bool {
 	return r.Lost() && applied.Index >= r.state.Applied.Index && r.Log().Contains(applied)
 }
+
+// SharesHistory reports whether a summary is a fellow member's, and of the same history as far as terms can show.
+func (r *Replica) SharesHistory(other *Summary) bool {
+	_, member := r.state.Group.Member(other.Replica)
+	ours, theirs := r.doubt.past(), other.Past()
+	return member && !ours.forksFrom(theirs) && !theirs.outruns(ours)
+}

@@ -148,7 +148,7 @@ func Survivor(all []Remains, generation uint64) (best int, lost bool) {
 	return best, !latest.Group.HasMajority(present) || !slices.ContainsFunc(all, canWin)
 }
 
-// AllButEvents is for a shard that has no sound replica. It returns those that lack only events, as if they were sound.
+// AllButEvents returns the replicas, with those that lack only events as if they were sound.
 // Each may lack other events, so they are sorted: of two with equal logs, every look must choose the same.
 func AllButEvents(all []Remains) []Remains {
 	all = slices.SortedFunc(slices.Values(all), func(a, b Remains) int { return cmp.Compare(a.Replica, b.Replica) })

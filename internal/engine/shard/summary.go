@@ -53,6 +53,9 @@ func Tombstone(shard uint32, replica membership.ReplicaID) Summary {
 	return Summary{Shard: shard, Replica: replica}
 }
 
+// Moment places the state among the shard's notes: those in it are at or below, and all later ones above.
+func (s *Summary) Moment() uint64 { return max(s.Times.Time, s.Highest) }
+
 // IsTombstone reports whether the summary is of a removed replica.
 func (s *Summary) IsTombstone() bool { return s.Applied.Index == 0 }
 

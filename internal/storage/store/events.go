@@ -48,6 +48,10 @@ func (s reader) tryEvents(shard uint32, key, field string, first, last uint64) (
 		return nil, err
 	}
 	defer r.finish(&err)
+	return r.events(s.packs, key, field, first, last)
+}
+
+func (r *reading) events(packs table.Reader, key, field string, first, last uint64) ([]*api.Event, error) {
 	p := &page{key: key, field: field, next: first, last: last}
 	for _, b := range r.backlogs {
 		if b.mayHave(key) {
@@ -55,7 +59,7 @@ func (s reader) tryEvents(shard uint32, key, field string, first, last uint64) (
 		}
 	}
 	p.fillFromBuffers()
-	if err := r.fillFromLatestHead(s.packs, p); err != nil && !errors.Is(err, errEnough) {
+	if err := r.fillFromLatestHead(packs, p); err != nil && !errors.Is(err, errEnough) {
 		return nil, err
 	}
 	// Only a gap needs what lies beyond the page.
@@ -63,7 +67,7 @@ func (s reader) tryEvents(shard uint32, key, field string, first, last uint64) (
 		if p.resumes = math.MaxUint64; p.full() {
 			break
 		}
-		if err := r.fillFromSegments(s.packs, p, end); err != nil && !errors.Is(err, errEnough) {
+		if err := r.fillFromSegments(packs, p, end); err != nil && !errors.Is(err, errEnough) {
 			return nil, err
 		}
 	}

@@ -20,14 +20,18 @@ type snapshot struct {
 	err      error
 	// censor may be nil.
 	censor *censorship
+	// fill is set if the shard may have holes.
+	fill Filler
 }
 
 // Export implements state.Store.
 func (s *Store) Export(shard uint32) state.Snapshot { return s.exportIf(tenancy.isWhole, shard) }
 
-// ExportRemains is Export, but also takes a shard that is known to have holes, and leaves those events out.
-func (s *Store) ExportRemains(shard uint32) state.Snapshot {
-	return s.exportIf(func(t tenancy) bool { return !t.lost }, shard)
+// ExportRemains is Export, but also takes a shard that is known to have holes. It leaves out the events that fill does not give.
+func (s *Store) ExportRemains(shard uint32, fill Filler) state.Snapshot {
+	pinned := s.exportIf(tenancy.hasRemains, shard)
+	pinned.fill = fill
+	return pinned
 }
 
 func (s *Store) exportIf(usable func(tenancy) bool, shard uint32) *snapshot {
@@ -87,9 +91,10 @@ func (s *snapshot) writeRows(out *frameWriter) error {
 		out.frame = events.appendTo(out.frame, nil)
 		return out.err
 	}
+	var key, field []byte
 	missing := func(h *hole) error {
 		if s.hasHoles {
-			return nil
+			return s.fill.fillHole(key, field, h, writeStretch)
 		}
 		return h
 	}
@@ -103,7 +108,10 @@ func (s *snapshot) writeRows(out *frameWriter) error {
 		if out.frame = r.appendTo(out.frame); out.err != nil {
 			return out.err
 		}
-		return r.eachStretch(func(next *stretch) error { return events.resolveAround(&r.point, next, writeStretch, missing) })
+		return r.eachStretch(func(next *stretch) error {
+			key, field = r.key, next.field
+			return events.resolveAround(&r.point, next, writeStretch, missing)
+		})
 	})
 }
 

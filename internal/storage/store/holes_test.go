@@ -104,7 +104,7 @@ func TestAShardWithHolesKeepsAllTheRest(t *testing.T) {
 
 	var stream bytes.Buffer
 	for shard := range uint32(2) {
-		remains := d.ExportRemains(shard)
+		remains := d.ExportRemains(shard, noFill)
 		_, err := remains.WriteTo(&stream)
 		require.NoError(t, err)
 		require.NoError(t, remains.Close())
@@ -128,7 +128,7 @@ func TestAShardWithABadBlockHasNoRemains(t *testing.T) {
 	d, _ := spoiltDepot(t)
 	d.view.markLost(func(slot) bool { return true })
 	require.False(t, d.LacksOnlyEvents(0))
-	remains := d.ExportRemains(0)
+	remains := d.ExportRemains(0, noFill)
 	defer remains.Close()
 	_, err := remains.WriteTo(new(bytes.Buffer))
 	require.Error(t, err)

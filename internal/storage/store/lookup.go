@@ -25,13 +25,17 @@ func (s reader) Head(shard uint32, key string) (_ []byte, err error) {
 		return nil, err
 	}
 	defer r.finish(&err)
+	return h.search(&r, s.packs, shard, key)
+}
+
+func (h *headSearch) search(r *reading, packs table.Reader, shard uint32, key string) ([]byte, error) {
 	for i := 0; !h.whole && i < len(r.backlogs); i++ {
 		if older := r.backlogs[i].head(key); older != nil {
 			h.add(older)
 		}
 	}
 	for i := 0; !h.whole && i < len(r.segments); i++ {
-		if err := h.lookIn(r.segments[i], s.packs); err != nil {
+		if err := h.lookIn(r.segments[i], packs); err != nil {
 			return nil, err
 		}
 	}
