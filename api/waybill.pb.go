@@ -3169,7 +3169,9 @@ type QueuedFollowUp struct {
 	// If set, this is a part of a write, and has this lock. With nothing else set, it releases the lock.
 	Lock *Lock `protobuf:"bytes,4,opt,name=lock,proto3" json:"lock,omitempty"`
 	// With a part: the XXH64 of the key of each of its write's follow-ups. That needs format 10.
-	Then          []uint64 `protobuf:"fixed64,5,rep,packed,name=then,proto3" json:"then,omitempty"`
+	Then []uint64 `protobuf:"fixed64,5,rep,packed,name=then,proto3" json:"then,omitempty"`
+	// With its commit: the number of the first of those follow-ups in their queue. The others have the next numbers.
+	FirstThen     uint64 `protobuf:"fixed64,6,opt,name=first_then,json=firstThen,proto3" json:"first_then,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3237,6 +3239,13 @@ func (x *QueuedFollowUp) GetThen() []uint64 {
 		return x.Then
 	}
 	return nil
+}
+
+func (x *QueuedFollowUp) GetFirstThen() uint64 {
+	if x != nil {
+		return x.FirstThen
+	}
+	return 0
 }
 
 // Lock names the hold of one attempt at a write on the record of one part. Only nodes send it.
@@ -3400,6 +3409,7 @@ type Delivery struct {
 	Ask *Lock `protobuf:"bytes,11,opt,name=ask,proto3" json:"ask,omitempty"`
 	// If set, nothing is delivered. The response comes once the follow-ups that the target has queued for this one's `target`
 	// are done up to `through`. Its mark has a number up to which they all are. That needs format 10.
+	// If this one's `source` is another shard, the target has received those follow-ups from it, and gives its mark at once.
 	Awaited       *FollowUpGap `protobuf:"bytes,12,opt,name=awaited,proto3" json:"awaited,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -5228,13 +5238,15 @@ const file_waybill_proto_rawDesc = "" +
 	"\x06shards\x18\x03 \x01(\rR\x06shards\x12#\n" +
 	"\rwindow_micros\x18\x04 \x01(\x04R\fwindowMicros\x12\x1a\n" +
 	"\bwritable\x18\x05 \x01(\bR\bwritable\x12\x14\n" +
-	"\x05stuck\x18\x06 \x03(\rR\x05stuck\"\xa7\x01\n" +
+	"\x05stuck\x18\x06 \x03(\rR\x05stuck\"\xc6\x01\n" +
 	"\x0eQueuedFollowUp\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\tR\x06client\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x121\n" +
 	"\tfollow_up\x18\x03 \x01(\v2\x14.waybill.v1.FollowUpR\bfollowUp\x12$\n" +
 	"\x04lock\x18\x04 \x01(\v2\x10.waybill.v1.LockR\x04lock\x12\x12\n" +
-	"\x04then\x18\x05 \x03(\x06R\x04then\"O\n" +
+	"\x04then\x18\x05 \x03(\x06R\x04then\x12\x1d\n" +
+	"\n" +
+	"first_then\x18\x06 \x01(\x06R\tfirstThen\"O\n" +
 	"\x04Lock\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\x06R\aattempt\x12\x19\n" +

@@ -1032,6 +1032,7 @@ func (m *QueuedFollowUp) CloneVT() *QueuedFollowUp {
 	r.Seq = m.Seq
 	r.FollowUp = m.FollowUp.CloneVT()
 	r.Lock = m.Lock.CloneVT()
+	r.FirstThen = m.FirstThen
 	if rhs := m.Then; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -3325,6 +3326,9 @@ func (this *QueuedFollowUp) EqualVT(that *QueuedFollowUp) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.FirstThen != that.FirstThen {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -7129,6 +7133,12 @@ func (m *QueuedFollowUp) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FirstThen != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.FirstThen))
+		i--
+		dAtA[i] = 0x31
+	}
 	if len(m.Then) > 0 {
 		for iNdEx := len(m.Then) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -10065,6 +10075,9 @@ func (m *QueuedFollowUp) SizeVT() (n int) {
 	}
 	if len(m.Then) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.Then)*8)) + len(m.Then)*8
+	}
+	if m.FirstThen != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -17852,6 +17865,16 @@ func (m *QueuedFollowUp) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Then", wireType)
 			}
+		case 6:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstThen", wireType)
+			}
+			m.FirstThen = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FirstThen = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -59,7 +59,7 @@ Two writes to one record may have different homes, if the record is a part of ei
 | Let the later follow-up wait at its target | No write would wait. But one dead home would stop the lines of healthy ones, and a recovery could lose what is waited for. |
 | **Let the later write wait** | Chosen. It waits only if it shares a record and a follow-up's key with an earlier write of another home, whose follow-up is still on its way. |
 
-The record's shard logs a trail with the part's commit, and asks the home at each tick how far that line is done. It asks at once if a write waits.
+The record's shard logs a trail with the part's commit, and asks the home at each tick how far that line is done. It asks at once if a write waits, and asks the follow-up's target if the home does not answer.
 The trails in a shard are bounded only by what their homes can queue.
 
 ## Figures

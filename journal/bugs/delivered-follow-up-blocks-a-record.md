@@ -1,14 +1,17 @@
 # delivered-follow-up-blocks-a-record
 
-**State.** Open, and only in [format 10](../format-10.md), which is a draft.
+**State.** Fixed. It was only ever in [the draft of format 10](../format-10.md).
 
 **Found by** an independent test of the fix for [`follow-ups-of-a-part-cross`](follow-ups-of-a-part-cross.md).
 
-**How it shows.** A write has a part and a follow-up, and both apply. Its home loses its majority within half a second. Later writes to the part's record with a follow-up
-for the same key then get `LOCKED` until that home is back, and `waybill status` does not say so. Nothing is lost.
+**How it showed.** A write had a part and a follow-up, and both applied. Its home lost its majority within half a second. Later writes to the part's record with a follow-up
+for the same key then got `LOCKED` until that home was back. Nothing was lost.
 
-**Cause.** Only the home can end a trail, and it is asked only at a tick, or when a write waits.
+**Cause.** Only the home could end a trail, and it is asked only at a tick, or when a write waits. The trail had the number of the part's commit, which the follow-up's target never sees.
 
-**A fix, not yet tried.** Let the commit carry each follow-up's own number, and ask the follow-up's target too, whose mark shows whether it is done. Count the trails without an answer in `status`.
+**Fix.** A commit carries the number of its write's first follow-up, so each trail has its own follow-up's. If the home does not answer, the record's shard asks the target for its mark.
+A write now waits only if the earlier follow-up has really not arrived, or if neither shard answers.
 
-**Test.** `test/known/delivered-follow-up-blocks-a-record` is expected to fail.
+**Cost.** Nine bytes in each commit of a write that has follow-ups. A trail that an earlier build of the draft has logged can still be ended only by its home.
+
+**Test.** `TestAFollowUpsTargetAnswersForItsDeadHome` and `TestACommitHasTheNumberOfItsFirstFollowUp` in `engine/owner`.

@@ -10,6 +10,6 @@
 
 **Fix.** The parcel's shard remembers each such follow-up until it is done. A later write to the parcel from another home waits meanwhile, if it has a follow-up for the same key. See [the journal](../locks-by-evidence.md#the-order-of-follow-ups-across-homes).
 
-**Cost.** Such a later write gets `LOCKED` for as long as the earlier follow-up can't be delivered, or [its home can't say that it was](delivered-follow-up-blocks-a-record.md). A write with both parts and follow-ups logs a private record for each pair of them, and every queued follow-up takes 8 bytes more.
+**Cost.** Such a later write gets `LOCKED` for as long as the earlier follow-up can't be delivered, or [neither its home nor its target](delivered-follow-up-blocks-a-record.md) can say that it was. A write with both parts and follow-ups logs a private record for each pair of them, and every queued follow-up takes 8 bytes more.
 
 **Test.** `TestAWriteWaitsForTheFollowUpOfAnEarlierOneFromAnotherHome` in `owner`, and `TestSeedsWithPartsInTheDraftFormat` in the simulator, with two planted bugs. `test/known/follow-ups-of-a-part-cross` shows it in format 9.

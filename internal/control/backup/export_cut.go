@@ -219,7 +219,7 @@ func (e *cutExporter) writeQueued(queued *api.QueuedFollowUp) error {
 	} else {
 		queued.Lock.Reset() // Its numbers mean nothing outside the cluster.
 	}
-	queued.Then = nil
+	queued.Then, queued.FirstThen = nil, 0
 	return e.writeFollowUp("queued", queued)
 }
 

@@ -12,13 +12,16 @@ type Deferred struct {
 	// Place rises among those that wait for one record.
 	Place  int
 	Source uint32
+	// Number is the one that it had in its source's queue, which is about the time of its write.
+	Number uint64
 	// Data is an encoded api.QueuedFollowUp.
 	Data []byte
 }
 
 // Append appends the head of its private record to buf.
 func (d *Deferred) Append(buf []byte) []byte {
-	return codec.AppendBytes(codec.AppendUints(append(buf, record.OpaqueMark), uint64(d.Place), uint64(d.Source)), d.Data)
+	buf = codec.AppendBytes(codec.AppendUints(append(buf, record.OpaqueMark), uint64(d.Place), uint64(d.Source)), d.Data)
+	return codec.AppendUint(buf, d.Number)
 }
 
 // ReadDeferred reads what Deferred.Append wrote. It returns nil for a blank slot.
@@ -28,6 +31,9 @@ func ReadDeferred(head []byte) (*Deferred, error) {
 	}
 	r := codec.NewReader(head[1:])
 	d := &Deferred{Place: int(r.Uint()), Source: uint32(r.Uint()), Data: slices.Clone(r.Bytes())}
+	if r.More() {
+		d.Number = r.Uint()
+	}
 	return d, r.Err()
 }
 
@@ -36,7 +42,7 @@ type Trail struct {
 	// Pair is followup.PairOf that record and that key.
 	Pair uint64
 	Way
-	// Number is at or above the follow-up's.
+	// Number is the follow-up's.
 	Number uint64
 }
 

@@ -44,12 +44,15 @@ func (o *Owner) FollowUps() (counts cluster.FollowUps) {
 	if !f.known() {
 		return counts
 	}
-	if oldest, now := f.source.queue.Oldest(), o.env.Now.Cluster; oldest != 0 && oldest < now {
-		counts.Lag = (time.Duration(now-oldest) * time.Microsecond).Seconds()
+	age := func(number uint64) float64 {
+		if now := o.env.Now.Cluster; number != 0 && number < now {
+			return (time.Duration(now-number) * time.Microsecond).Seconds()
+		}
+		return 0
 	}
-	counts.Queued, counts.Refused = f.source.queue.Len(), f.refused.len()
+	counts.Queued, counts.Lag, counts.Refused = f.source.queue.Len(), age(f.source.queue.Oldest()), f.refused.len()
 	if o.parts != nil {
-		counts.Queued += o.parts.deferred.count
+		counts.Queued, counts.Lag = counts.Queued+o.parts.deferred.count, max(counts.Lag, age(o.parts.deferred.oldest()))
 		counts.Locks = o.parts.locks.stuck()
 	}
 	return counts
@@ -147,7 +150,8 @@ func (o *Owner) decidePrivate(t *task) {
 	case delivery != nil && o.env.Superseded(delivery.Source, delivery.Term):
 		// The recovered source may have listed its follow-ups by now, and an operator have made up for them.
 		o.answer(t, api.Refusal(api.Cause_RESTORING, "the delivery is from before its shard was recovered"))
-	case len(targets) > 0 && int(slices.Max(targets)) >= o.env.Shards, namesLock(delivery) && int(delivery.Source) >= o.env.Shards:
+	case len(targets) > 0 && int(slices.Max(targets)) >= o.env.Shards, namesLock(delivery) && int(delivery.Source) >= o.env.Shards,
+		int(delivery.GetAwaited().GetSource()) >= max(o.env.Shards, 1):
 		o.answer(t, api.Refusal(api.Cause_MALFORMED, "the cluster has no such shard"))
 	case !o.awaitFollowUps(t):
 	case t.call.Request().GetImport() != nil:
@@ -158,6 +162,8 @@ func (o *Owner) decidePrivate(t *task) {
 		o.needParts().locks.takePrepare(t, delivery)
 	case delivery.GetAsk() != nil:
 		o.needParts().home.takeAsk(t, delivery)
+	case delivery.GetAwaited() != nil && delivery.Awaited.Source != o.shard:
+		o.followUps.target.takeAwaited(t, delivery.Awaited)
 	case delivery.GetAwaited() != nil:
 		o.followUps.source.takeAwaited(t, delivery.Awaited)
 	case delivery != nil:

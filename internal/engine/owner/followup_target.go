@@ -104,7 +104,7 @@ func (tg *target) awaitMark(t *task, source uint32) (known bool) {
 // takeFollowUp logs the effect of the first of these, or its refusal. If it cannot, the task waits or is answered.
 func (tg *target) takeFollowUp(t *task, source uint32, number uint64, encoded [][]byte) (done bool) {
 	if source&followup.Ends != 0 {
-		return tg.takeEnd(t, source, number, encoded[0])
+		return tg.takeEnd(t, source, encoded[0])
 	}
 	o := tg.owner
 	var queued api.Plain
@@ -118,7 +118,7 @@ func (tg *target) takeFollowUp(t *task, source uint32, number uint64, encoded []
 	}
 	head, ok := o.head(codec.ViewString(queued.Key))
 	if o.parts != nil && o.parts.deferred.concerns(head.id.Hash) {
-		return o.parts.deferred.add(t, source, encoded[0], &queued, head.id.Hash)
+		return o.parts.deferred.add(t, source, number, encoded[0], &queued, head.id.Hash)
 	}
 	if o.meetsLock(t, head.id) {
 		tg.reserveForDelivery(t, encoded)

@@ -71,6 +71,18 @@ func (ds *deferrals) charge(list *deferredList, d deferred, sign int) {
 	list.weight, ds.weight, ds.count = list.weight+weight, ds.weight+weight, ds.count+sign
 }
 
+// oldest returns the lowest number, or 0.
+func (ds *deferrals) oldest() (number uint64) {
+	for _, list := range ds.byRecord {
+		for _, d := range list.items {
+			if number == 0 || d.Number != 0 && d.Number < number {
+				number = d.Number
+			}
+		}
+	}
+	return number
+}
+
 // concerns reports whether a follow-up for a record must be deferred. It does not wait even for a new lock,
 // as the write that has the lock may itself be waiting for this line: see parts_trails.go.
 func (ds *deferrals) concerns(keyHash uint64) bool {
@@ -79,7 +91,7 @@ func (ds *deferrals) concerns(keyHash uint64) bool {
 }
 
 // add defers one in the open entry. Each record may have as much room as is still free. If there is none, the task waits or is answered.
-func (ds *deferrals) add(t *task, source uint32, encoded []byte, queued *api.Plain, keyHash uint64) (done bool) {
+func (ds *deferrals) add(t *task, source uint32, number uint64, encoded []byte, queued *api.Plain, keyHash uint64) (done bool) {
 	o, place, weight := ds.owner, 0, 0
 	if list := ds.byRecord[keyHash]; list != nil {
 		place, weight = list.items[len(list.items)-1].Place+1, list.weight
@@ -93,7 +105,7 @@ func (ds *deferrals) add(t *task, source uint32, encoded []byte, queued *api.Pla
 		return false
 	}
 	o.noteFollowUp(source, queued.Client, queued.Seq)
-	d := deferred{&lock.Deferred{Place: place, Source: source, Data: bytes.Clone(encoded)}, o.parts.takeSlot(&ds.slots)}
+	d := deferred{&lock.Deferred{Place: place, Source: source, Number: number, Data: bytes.Clone(encoded)}, o.parts.takeSlot(&ds.slots)}
 	ds.place(keyHash, d)
 	o.logPrivate(followup.DeferredKey(d.slot), d.Append(o.env.privateHead))
 	return true

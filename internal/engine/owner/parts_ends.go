@@ -86,10 +86,16 @@ func (e *ends) add(shard uint32, end *api.QueuedFollowUp) *unfinished {
 }
 
 // commit queues an attempt's commits, in the entry that has its decision. The task gets the answer once they are acknowledged.
-func (e *ends) commit(a *attempt, t *task, answer []byte) {
+// The write's follow-ups have just been queued, under the numbers from firstThen on.
+func (e *ends) commit(a *attempt, t *task, answer []byte, firstThen uint64) {
 	var write *unfinished
 	for _, p := range a.parts {
-		write = e.add(p.shard, p.prepare)
+		end := p.prepare
+		if len(end.Then) > 0 {
+			end = end.CloneVT() // A copy of the prepare may still be on its way.
+			end.FirstThen = firstThen
+		}
+		write = e.add(p.shard, end)
 	}
 	write.decider, write.answer = t, answer
 	e.owner.tasks.setAside(t)

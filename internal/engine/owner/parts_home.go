@@ -144,7 +144,7 @@ func (h *home) decide(t *task, a *attempt, own *head, then [][]byte) {
 		}
 		if applies {
 			o.followUps.source.add(brief, then)
-			o.parts.ends.commit(a, t, answer)
+			o.parts.ends.commit(a, t, answer, o.followUps.source.queue.Last()+1-uint64(len(then)))
 		} else {
 			o.answerOnCommit(t, answer)
 		}

@@ -220,6 +220,8 @@ func TestAFollowUpWaitsBehindALockAndItsLineGoesOn(t *testing.T) {
 	r.failOver(0)
 	r.settle()
 	require.Equal(t, 2, r.owner.FollowUps().Queued)
+	r.pass(15 * time.Second)
+	require.InDelta(t, 15, r.owner.FollowUps().Lag, 0.1)
 	r.finished(r.deliver(endOf(prepare.Prepare)))
 	require.EqualValues(t, 3, r.bagsIn(keyA))
 	require.Equal(t, cluster.FollowUps{}, r.owner.FollowUps())
@@ -252,4 +254,42 @@ func TestAWriteWaitsForTheFollowUpOfAnEarlierOneFromAnotherHome(t *testing.T) {
 	question := r.take(func(d *api.Delivery) bool { return d.Awaited != nil })[0]
 	r.respond(question, &api.Delivered{Mark: &api.DeliveryMark{Number: question.Awaited.Through}})
 	require.EqualValues(t, 3, waiting.total())
+}
+
+func TestAFollowUpsTargetAnswersForItsDeadHome(t *testing.T) {
+	for name, isDone := range map[string]bool{"done": true, "not done": false} {
+		t.Run(name, func(t *testing.T) {
+			r := newPartsRig(t)
+			r.env.Formats.InUse = cluster.Format10
+			prepare, earlier := prepareBy(1, keyA), followUpsTo(keyB)
+			prepare.Prepare.Then = []uint64{api.HashOf(keyB), api.HashOf(keyC)}
+			r.finished(r.deliver(prepare))
+			prepare.Prepare.FirstThen = earlier.Numbers[0]
+			r.finished(r.deliver(endOf(prepare.Prepare)))
+			r.finished(r.deliver(earlier))
+
+			later := addTo(2, keyA)
+			later.Then = []*api.FollowUp{client.Then(map[bool]string{true: keyB, false: keyC}[isDone], later.Ops...)}
+			waiting := r.finished(r.send(later))
+			r.respond(r.take(func(d *api.Delivery) bool { return d.Awaited != nil })[0], nil)
+			if r.wait(timeout.Tick); isDone {
+				require.EqualValues(t, 2, waiting.total())
+			} else {
+				require.Equal(t, api.Cause_LOCKED, waiting.answer().Cause)
+			}
+		})
+	}
+}
+
+func TestACommitHasTheNumberOfItsFirstFollowUp(t *testing.T) {
+	r := newPartsRig(t)
+	r.env.Formats.InUse = cluster.Format10
+	w := addTo(1, keyA, keyB)
+	w.Then = []*api.FollowUp{client.Then(deadKey, w.Ops...), client.Then(keyIn(1, 1), w.Ops...)}
+	r.send(w)
+	r.carry(noEnd)
+	var commit api.QueuedFollowUp
+	require.NoError(t, commit.UnmarshalVT((*r.waiting)[slices.IndexFunc(*r.waiting, func(d *api.Delivery) bool { return d.Ends })].FollowUps[0]))
+	followUps := r.take(func(d *api.Delivery) bool { return d.Target == 1 })[0]
+	require.Equal(t, []uint64{commit.FirstThen, commit.FirstThen + 1}, followUps.Numbers)
 }

@@ -13,7 +13,7 @@ import (
 
 // The follow-ups of a record's writes must reach any other key in the order of those writes. But each goes through its write's
 // home, and the lines of different homes have no order among them. So from format 10 on, the record's shard keeps a trail of each
-// such follow-up until its home says that it is done. Meanwhile a write to the record from another home waits, if it has a
+// such follow-up until its home says that it is done, or else its target. Meanwhile a write to the record from another home waits, if it has a
 // follow-up for the same key. The shard's own queue serves as the trails of the writes whose home it is.
 
 // trails has a shard's.
@@ -35,7 +35,7 @@ type trail struct {
 // way has the trails that one question to a home is about.
 type way struct {
 	trails []*trail
-	// asking is set while that is open, and unanswered if the last came to nothing.
+	// asking is set while that is open, and unanswered if the home did not answer the last.
 	asking, unanswered bool
 }
 
@@ -74,10 +74,11 @@ func (o *Owner) hashesOf(then [][]byte) (hashes []uint64) {
 	return hashes
 }
 
-// leave logs the trails of a part's commit, which has this number in its home's queue.
-func (ts *trails) leave(part *api.QueuedFollowUp, home uint32, number uint64) {
+// leave logs the trails of a part's commit.
+func (ts *trails) leave(part *api.QueuedFollowUp, home uint32) {
 	o := ts.owner
-	for _, to := range part.Then {
+	for i, to := range part.Then {
+		number := part.FirstThen + uint64(i)
 		kept := lock.Trail{Pair: followup.PairOf(part.Lock.KeyHash, to), Way: lock.Way{Home: home, Target: api.ShardOfHash(to, o.env.Shards)}, Number: number}
 		tr := ts.byPair[kept.Pair]
 		if tr == nil || tr.Way != kept.Way {
@@ -152,22 +153,27 @@ func (tr *trail) refuse(o *Owner, t *task) {
 }
 
 // ask has a home say when the first follow-up on a way is done.
-func (ts *trails) ask(about lock.Way) {
+func (ts *trails) ask(about lock.Way) { ts.askShard(about.Home, about) }
+
+func (ts *trails) askShard(shard uint32, about lock.Way) {
 	o, w := ts.owner, ts.byWay[about]
 	if w.asking || !o.Serves() {
 		return
 	}
 	w.asking = true
 	first := slices.MinFunc(w.trails, func(a, b *trail) int { return cmp.Compare(a.Number, b.Number) })
-	awaited := &api.FollowUpGap{Target: about.Target, Through: first.Number}
-	o.env.Deliver(&api.Delivery{Source: o.shard, Target: about.Home, Term: o.applied.Term, Awaited: awaited}, o)
+	awaited := &api.FollowUpGap{Source: about.Home, Target: about.Target, Through: first.Number}
+	o.env.Deliver(&api.Delivery{Source: o.shard, Target: shard, Term: o.applied.Term, Awaited: awaited}, o)
 }
 
 // asked takes the response to that question.
 func (ts *trails) asked(d *api.Delivery, done *api.Delivered) {
-	o, about := ts.owner, lock.Way{Home: d.Target, Target: d.Awaited.Target}
-	w := ts.byWay[about]
-	if w.asking, w.unanswered = false, done == nil; w.unanswered {
+	o, about := ts.owner, lock.Way{Home: d.Awaited.Source, Target: d.Awaited.Target}
+	w, ofHome := ts.byWay[about], d.Target == about.Home
+	if w.asking, w.unanswered = false, done == nil || !ofHome; done == nil {
+		if ofHome && about.Target != about.Home {
+			ts.askShard(about.Target, about) // The home may have died after the delivery.
+		}
 		return
 	}
 	// No write that goes on from here is logged with a time before that of the follow-up, so no backup's cut has both queued.
@@ -187,7 +193,7 @@ func (ts *trails) asked(d *api.Delivery, done *api.Delivered) {
 	})
 	if len(w.trails) == 0 {
 		delete(ts.byWay, about)
-	} else if slices.ContainsFunc(w.trails, func(tr *trail) bool { return len(tr.waiting) > 0 }) {
+	} else if ofHome && slices.ContainsFunc(w.trails, func(tr *trail) bool { return len(tr.waiting) > 0 }) {
 		ts.ask(about)
 	}
 	for _, t := range waiting {
@@ -224,6 +230,13 @@ func (s *source) takeAwaited(t *task, awaited *api.FollowUpGap) {
 		})
 	} else if o.setAside(t, len(s.awaiting)) {
 		s.awaiting = append(s.awaiting, t)
+	}
+}
+
+// takeAwaited is the target's side of the question. It answers only on a commit, as its mark may be in a pending entry.
+func (tg *target) takeAwaited(t *task, awaited *api.FollowUpGap) {
+	if o := tg.owner; tg.awaitMark(t, awaited.Source) {
+		o.inOneEntry(func() { o.replyOnCommit(t, delivered(tg.marks[awaited.Source], o.open().times.Time)) })
 	}
 }
 

@@ -98,7 +98,7 @@ func (o *Owner) evaluatePart(h *head, part *api.FollowUp) (*record.Effect, error
 }
 
 // takeEnd is takeFollowUp for the second line. It logs a commit or a release. If it cannot, the task waits or is answered.
-func (tg *target) takeEnd(t *task, line uint32, number uint64, encoded []byte) (done bool) {
+func (tg *target) takeEnd(t *task, line uint32, encoded []byte) (done bool) {
 	o, end := tg.owner, new(api.QueuedFollowUp)
 	if end.UnmarshalVT(encoded) != nil || end.FollowUp != nil && !o.isOwnPart(end) {
 		o.answer(t, api.Refusal(api.Cause_MALFORMED, "the delivery has an end that is not valid for this shard"))
@@ -119,7 +119,7 @@ func (tg *target) takeEnd(t *task, line uint32, number uint64, encoded []byte) (
 		return false
 	}
 	if isOwn {
-		o.parts.trails.leave(end, held.Home, number)
+		o.parts.trails.leave(end, held.Home)
 		locks.end(held)
 	}
 	return true

@@ -86,7 +86,7 @@ var plantedPartBugs = []plantedBug{
 	{
 		name: "commit-leaves-no-trail", breaks: RecordOrder, seeds: FollowUpSeeds + partSeeds + InDraftFormat,
 		file: "engine/owner/parts_vote.go",
-		old:  "o.parts.trails.leave(end, held.Home, number)", new: "",
+		old:  "o.parts.trails.leave(end, held.Home)", new: "",
 	},
 	{
 		name: "prepare-passes-the-shards-own-queue", breaks: RecordOrder, seeds: FollowUpSeeds + partSeeds + InDraftFormat,
