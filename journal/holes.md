@@ -65,11 +65,27 @@ A lost replica used to fall silent, and wait for its owner to get past its log. 
 
 These hold for bad blocks too. They also let a rebooted replica [wait for a lost one's log](bugs/damage-and-rollback-lose-a-write.md).
 
+## Filling in single events
+
+Snapshots left two cases. Every copy could have holes, but [not the same ones](bugs/recovery-takes-one-harmed-copy.md). And the sound copy could be [further behind than the long log reaches](bugs/sound-replica-too-far-behind.md).
+So a replica that lacks only events, in a shard without a leader, now copies itself and asks the other members for each hole on the way (`node/fill.go`). A forced recovery does the same, and gives up only what nobody has.
+
+A position names an event only until its history is deleted, or erased with its record. Two copies that have applied different amounts may so have different events there.
+
+| How to tell | Verdict |
+|---|---|
+| Compare the heads | Wrong. A new history can have the length of the old one. |
+| Compare the events on both sides of the hole | Often there are none, as a sweep took all of a record's. |
+| Compare the histories' incarnations | Only a history that a cursor has read has one. |
+| Read the log between the two copies | That is what the second case lacks. |
+| Look for a note of the history's end, from the earlier copy's moment on | Chosen. Cursors already need those notes. They last as long as outcomes, so a copy that is further behind than that gives nothing. |
+
+Each hole costs one round trip, so a shard with very many is slow to mend between regions. A try that meets an event which nobody has is thrown away, and the node then rests for as long as its tries took.
+
 ## What is left
 
 - A node of 1.4.0 that is asked for a harmed shard still [sets its whole store aside](bugs/mending-sets-old-nodes-aside.md). If it had the only sound copy of another shard, that one needs `salvage`.
-- If the only sound replica is further behind than the long log reaches, it [mends nobody](bugs/sound-replica-too-far-behind.md). A forced recovery then starts from it, and says from when writes may be missing.
-- A recovery [takes one harmed copy](bugs/recovery-takes-one-harmed-copy.md). It does not look for that copy's missing events in the others.
+- A copy with a bad block can't be filled in. If all the longer logs are in such copies, and the sound one is beyond their long logs, a forced recovery starts from the sound one, and says from when writes may be missing.
 
 ## Tests that see this kind
 

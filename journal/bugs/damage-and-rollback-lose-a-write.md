@@ -18,7 +18,7 @@ completes such a snapshot from the long log was in package `node`, which the sim
 3. A sound replica without a leader applies as much of its own log as the lost one has applied. If only one disk is bad, some sound replica has all of that, so the mending does not depend on the long log.
 
 In 2,300 seeds, one node lost its replicas at a fifth of its starts. With the first two steps, six shards stayed without an owner. With all three, one did: it had lost a second disk,
-and had no long log, which is [another bug](sound-replica-too-far-behind.md). No seed broke a promise of safety.
+and had [no long log](sound-replica-too-far-behind.md). No seed broke a promise of safety.
 
 **Cost.** If a damaged replica has the longest log, and the others have rebooted, the shard now waits for a copy of itself, where it used to elect an owner at once. If the damaged replica still runs 1.4.0,
 only an owner can mend it, so the shard waits until that node is upgraded. `status` names the node, and `waybill node do-without` gives up its log.

@@ -1,13 +1,15 @@
 # recovery-takes-one-harmed-copy
 
-**State.** Open. The recovery lists the events before it gives them up.
+**State.** Fixed.
 
 **Found by** reading the design for mending [holes](../holes.md).
 
-**How it shows.** Every copy of a shard has holes, but not the same ones. `shard recover --accept-loss` gives up the events that one copy lacks, though another has them.
+**How it showed.** Every copy of a shard had holes, but not the same ones. `shard recover --accept-loss` gave up the events that one copy lacked, though another had them.
 
-**Cause.** A recovery revives a shard from one replica (`AllButEvents` in `shard/remains.go`). Nodes have no way to ask each other for single events.
+**Cause.** A recovery revived a shard from one replica. Nodes had no way to ask each other for single events.
 
-**To try.** Fetch the survivor's missing events from the other copies while the new copy is staged.
+**Fix.** They [now have one](../holes.md#filling-in-single-events). If each missing event is in some copy, the shard mends itself, with no recovery. Otherwise the recovery lists and gives up only the events that no copy has.
 
-**Test.** `test/known/recovery-takes-one-harmed-copy` is expected to fail.
+**Cost.** One round trip for each hole. A node of 1.4.0 can't give single events.
+
+**Test.** `TestCopiesWithDifferentHolesMendEachOther` and `TestARecoveryFillsTheSurvivorsHolesFromOtherCopies` on real nodes, and `remains_test.go` in `storage/store`.
