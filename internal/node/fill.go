@@ -246,6 +246,7 @@ func (n *Node) fillHoles(ctx context.Context) {
 
 var errNoCopyHasIt = errors.New("no other copy has one of them")
 
+// fillHolesOf leaves the shard to its leader, if it has one.
 func (n *Node) fillHolesOf(ctx context.Context, id uint32) error {
 	if !n.beginQuery() {
 		return errNotServing
@@ -254,8 +255,10 @@ func (n *Node) fillHolesOf(ctx context.Context, id uint32) error {
 	f, err := n.newFilling(ctx, id)
 	if err != nil {
 		return err
-	} else if f.hasLeader || len(f.donors) == 0 {
-		return f.silent
+	} else if f.hasLeader {
+		return nil
+	} else if len(f.donors) == 0 {
+		return errors.Join(errNoCopyHasIt, f.silent)
 	}
 	fill := f.filler(func(_, _ string, _, _ uint64) error { return errNoCopyHasIt })
 	// To give up on the answer would leave the shard pinned.
@@ -266,7 +269,7 @@ func (n *Node) fillHolesOf(ctx context.Context, id uint32) error {
 		return n.store.ExportRemains(id, fill)
 	})
 	if snapshot == nil {
-		return err
+		return errors.Join(errors.New("the replica has changed meanwhile"), err)
 	}
 	staged, err := n.restage(id, snapshot, stopsWith{ctx})
 	if closeErr := snapshot.Close(); err != nil {

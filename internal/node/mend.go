@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"io"
 	"slices"
 	"sync"
@@ -12,6 +13,9 @@ import (
 
 // The only sound replica of a shard may be behind the lost ones, and then can't become the owner (shard/lost.go).
 // Its snapshot still mends them. Each adds the entries that it had applied since, which it has in its long log.
+// If that lacks some, a replica with holes asks for single events instead (fill.go).
+
+var errNotNeeded = errors.New("the replica is mended without this snapshot")
 
 // completeCopy follows the store's part of a peer's snapshot. It returns the whole for ReceiveSnapshot, or discards that part.
 func (n *Node) completeCopy(summary *shard.Summary, data state.Staged, rest io.Reader) (_ state.Staged, err error) {
@@ -33,6 +37,9 @@ func (n *Node) completeCopy(summary *shard.Summary, data state.Staged, rest io.R
 	}
 	if err != nil {
 		data.Discard()
+		if own != nil && n.store.LacksOnlyEvents(own.Shard) && n.fillHolesOf(n.failed, own.Shard) == nil {
+			err = errNotNeeded
+		}
 		return nil, err
 	}
 	*summary = *own

@@ -201,6 +201,8 @@ func (h *host) receiveSnapshot(r io.Reader) (installed bool, _ error) {
 	staged, err := n.stage(&summary, r)
 	if errors.Is(err, errStillNoRoom) {
 		return false, nil // The log has told of the last try.
+	} else if errors.Is(err, errNotNeeded) {
+		return false, nil
 	} else if err != nil {
 		return false, err
 	}
