@@ -12,4 +12,7 @@
 
 **To try.** Ask no node of 1.4.0 for a copy. That alone would stall the upgrade: the first upgraded node would stay damaged, so stopping the next would cost its harmed shards their majority. An old owner may also send a snapshot unasked, once a replica is far behind.
 
+[Filling in single events](../holes.md#filling-in-single-events) does not help, as an old node can't give those either. What is left to try is to keep a replica with holes in service as a follower, which logs and applies but never owns,
+until an upgraded node can mend it. `/readyz`, `status` and `may-stop` would then need a state between healthy and damaged. A shard whose only sound copy is on the last old node would stop while that one restarts.
+
 **Test.** `test/known/mending-sets-old-nodes-aside` is expected to fail.
