@@ -26,12 +26,13 @@ type heardAge struct {
 
 // tellAge leaves out an entry from below format 5, as each node adds its own word on the time before the upgrade.
 func (r *Replica) tellAge(m *wire.RaftMessage) {
-	if !r.state.Times.Unmetered && !r.deadlineWaits() {
+	if !r.state.Times.Unmetered && !r.DeadlineWaits() {
 		m.Age, m.Last = r.roster.env.Owners.Now.Since(r.leader.ownership.lastEntry()), r.raft.Last()
 	}
 }
 
-func (r *Replica) deadlineWaits() bool {
+// DeadlineWaits reports whether the replica has an entry that sets a deadline, and does not know it to have committed.
+func (r *Replica) DeadlineWaits() bool {
 	if o := r.leader.ownership.owner; o != nil {
 		return o.DeadlineWaits()
 	}

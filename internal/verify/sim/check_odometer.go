@@ -72,11 +72,17 @@ func (w *world) mayStand(l *ledger, owner *shard.Replica) bool {
 		w.violate(OnTime, "the odometer of shard %d has counted %v while the shard was closed", l.shard, counted)
 	}
 	waiting, waitsFrom := map[raftlog.EntryID]time.Duration{}, w.now
+	note := func(id raftlog.EntryID) {
+		waiting[id] = cmp.Or(s.waiting[id], w.now-watchPeriod)
+		waitsFrom = min(waitsFrom, waiting[id])
+	}
 	for _, e := range owner.Log().Unapplied() {
 		if hasDeadline(e) {
-			waiting[e.EntryID] = cmp.Or(s.waiting[e.EntryID], w.now-watchPeriod)
-			waitsFrom = min(waitsFrom, waiting[e.EntryID])
+			note(e.EntryID)
 		}
+	}
+	if len(waiting) == 0 && owner.DeadlineWaits() {
+		note(raftlog.EntryID{}) // The owner keeps it out of the log until the links have room.
 	}
 	s.waiting = waiting
 	return s.opened != 0 && w.now < s.opened+timeout.Longest || w.now-waitsFrom >= time.Second-2*watchPeriod
