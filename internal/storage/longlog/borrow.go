@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/parcelwise/waybill/internal/base/codec"
+	"github.com/parcelwise/waybill/internal/base/prefetch"
 	"github.com/parcelwise/waybill/internal/base/recycle"
 	"github.com/parcelwise/waybill/internal/storage/state"
 )
@@ -31,6 +32,8 @@ const (
 	minBorrowed = 8
 	// A smaller checkpoint borrows nothing, as the file would not be worth its inode and its last block.
 	minBorrowing = 64 << 10
+	// The store's texts have left the cache by the time of a loan, so this many are fetched ahead of the search.
+	textsAhead = 8
 )
 
 // offer sums up the loans of a checkpoint.
@@ -60,6 +63,9 @@ func (w *writer) findTexts(body []byte) []hole {
 	w.holes = w.holes[:0]
 	for done := 0; len(w.texts) > 0; w.texts = w.texts[1:] {
 		text := &w.texts[0]
+		if len(w.texts) > textsAhead {
+			prefetch.Slice(w.texts[textsAhead].Bytes)
+		}
 		if len(text.Bytes) < minBorrowed {
 			continue
 		}
