@@ -1,5 +1,7 @@
 package compact
 
+import "math/bits"
+
 // To find the holes, build a shape and look it up costs more than to check bytes against a known shape.
 // So the encoder first tries the shapes that it last used for bytes with the same signature, which is a hash of a few
 // lengths. A wrong guess costs only time: follow accepts a shape only if the decoder would give back the same bytes.
@@ -70,25 +72,27 @@ func (e *Encoder) learn(s signature, deadline uint64, number int) {
 // writeSignature returns that of the write at an offset, and the deadline of its head.
 // It takes in the first bytes of the change, of the answer's results and of the head, as lengths alone leave many shapes alike.
 func writeSignature(in []byte, at int) (_ signature, deadline uint64) {
-	_, at = stringAt(in, at)
+	_, at = shortStringAt(in, at)
 	change := at + fixedSize
 	if change > len(in) {
 		return ofWrite, 0
 	}
 	changeSize := int(in[change-1])
-	answer, keyAt := stringAt(in, change+changeSize+fixedSize)
-	_, at = stringAt(in, keyAt)
-	head, events := stringAt(in, at)
-	count, at := varint(in, events)
-	for left := count; left > 0 && at != unknown; left-- {
-		_, at = stringAt(in, at)
-		_, at = varint(in, at)
-		_, at = stringAt(in, at)
-	}
-	if at == unknown {
+	answer, keyAt := shortStringAt(in, change+changeSize+fixedSize)
+	_, at = shortStringAt(in, keyAt)
+	head, events := shortStringAt(in, at)
+	if events >= len(in) {
 		return ofWrite, 0
 	}
-	s := signature(changeSize|(keyAt-answer)<<8|(events-head)<<16|int(count)<<24)<<1 | signature(min(len(in)-at, 1))
+	count := in[events]
+	at = events + 1
+	for range count {
+		for _, at = shortStringAt(in, at); at < len(in) && in[at] >= 0x80; {
+			at++
+		}
+		_, at = shortStringAt(in, at+1)
+	}
+	s := signature(changeSize|(keyAt-answer)<<8|(events-head)<<16|int(count)<<24)<<1 | signature(uint(at-len(in))>>(bits.UintSize-1))
 	if changeSize > 0 {
 		s ^= signature(in[change]) << 32
 	}
@@ -99,4 +103,15 @@ func writeSignature(in []byte, at int) (_ signature, deadline uint64) {
 		head += 1 + fixedSize
 	}
 	return (ofWrite ^ s ^ signature(in[head])<<48).with(0), deadline
+}
+
+// shortStringAt is a stringAt for under 16 KiB, which the compiler can inline. The caller must check that the end lies within the bytes.
+func shortStringAt(in []byte, at int) (from, to int) {
+	if uint(at) < uint(len(in)) && in[at] < 0x80 {
+		return at + 1, at + 1 + int(in[at])
+	}
+	if at+1 < len(in) && 0 < in[at+1] && in[at+1] < 0x80 {
+		return at + 2, at + 2 + int(in[at]&0x7f) + int(in[at+1])<<7
+	}
+	return unknown, unknown
 }

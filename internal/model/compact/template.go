@@ -33,10 +33,11 @@ const noOperation = opValue
 type run struct {
 	// The masks pick the bytes that are literal.
 	words [runSize / fixedSize]struct{ bytes, mask uint64 }
-	holes [runHoles]hole
-	// count is that of the holes. timeEnd, unless it is 0, is the offset of an opTime.
-	size, count, timeEnd byte
-	_                    [64 - 3 - 5*runHoles]byte // A run fills three lines of the cache.
+	// The bytes of the values go to the coding and to their registers. Those of the checks must equal their registers'.
+	values, checks holes
+	// timeEnd, unless it is 0, is the offset of an opTime.
+	size, timeEnd byte
+	_             [64 - 2 - 2*(1+3*runHoles)]byte // A run fills three lines of the cache.
 }
 
 const runSize, runHoles = 64, 8
@@ -45,11 +46,11 @@ const runSize, runHoles = 64, 8
 const Slack = runSize + fixedSize
 
 // A hole is up to eight bytes of a run.
-type hole struct {
-	// A shift by beyond removes the other bytes of the word at that offset.
-	at, beyond byte
-	// kept is how many bytes go to the values. The hole's bytes go to a register, and must equal those of the register like.
-	kept, register, like byte
+type hole struct{ at, size, register byte }
+
+type holes struct {
+	count byte
+	list  [runHoles]hole
 }
 
 // Each repeatable value has two registers, as a varint may have ten bytes. These follow those.
@@ -111,23 +112,19 @@ func (ts *templates) layOut(t *template, shape []byte) (ok bool) {
 	endRun := func(op byte) {
 		ts.steps, r = append(ts.steps, step{run: ts.share(&r), op: op}), run{}
 	}
-	addHole := func(size int, kept bool, like byte) {
-		if r.size >= runSize || r.count == runHoles {
+	addHole := func(to *holes, size int, register byte) {
+		if r.size >= runSize || to.count == runHoles {
 			endRun(noOperation)
 		}
-		h := hole{at: r.size, beyond: byte(64 - 8*size), register: spareRegister, like: like}
-		if kept {
-			h.kept, h.register = byte(size), like
-		}
-		r.holes[r.count], r.count, r.size = h, r.count+1, r.size+byte(size)
+		to.list[to.count], to.count, r.size = hole{r.size, byte(size), register}, to.count+1, r.size+byte(size)
 	}
-	addValue := func(size int, kept bool, value int) {
+	addValue := func(to *holes, size int, value int) {
 		for part := 0; size > 0; part, size = part+1, size-fixedSize {
-			like := byte(spareRegister)
+			register := byte(spareRegister)
 			if value < maxRepeatable {
-				like = byte(2*value + part)
+				register = byte(2*value + part)
 			}
-			addHole(min(size, fixedSize), kept, like)
+			addHole(to, min(size, fixedSize), register)
 		}
 	}
 	for {
@@ -142,15 +139,15 @@ func (ts *templates) layOut(t *template, shape []byte) (ok bool) {
 		}
 		switch shape = shape[size+3:]; {
 		case op == opValue && argument <= 2*fixedSize:
-			if addValue(int(argument), true, values); values < maxRepeatable {
+			if addValue(&r.values, int(argument), values); values < maxRepeatable {
 				sizes[values], values = int(argument), values+1
 			}
 		case op == opAgain:
-			addValue(sizes[argument], false, int(argument))
+			addValue(&r.checks, sizes[argument], int(argument))
 		case op == opDeadlineFixed && t.leading&leadingDeadline != 0:
-			addHole(fixedSize, false, fixedDeadline)
+			addHole(&r.checks, fixedSize, fixedDeadline)
 		case op == opDeadlineVarint && t.leading&leadingDeadline != 0:
-			addHole(fixedSize, false, varintDeadline)
+			addHole(&r.checks, fixedSize, varintDeadline)
 		case op == opTime && r.size >= fixedSize:
 			r.timeEnd = r.size
 		case op == opText || op == opKey:
@@ -186,13 +183,16 @@ func (ts *templates) match(out, in *[Slack]byte, r *run) (size int, ok bool) {
 		(load(in[:], 16)^w[2].bytes)&w[2].mask | (load(in[:], 24)^w[3].bytes)&w[3].mask |
 		(load(in[:], 32)^w[4].bytes)&w[4].mask | (load(in[:], 40)^w[5].bytes)&w[5].mask |
 		(load(in[:], 48)^w[6].bytes)&w[6].mask | (load(in[:], 56)^w[7].bytes)&w[7].mask
-	for i := range r.holes[:r.count] {
-		h := &r.holes[i]
+	for i := range r.values.count {
+		h := &r.values.list[i%runHoles]
 		value := load(in[:], int(h.at%runSize))
 		ts.registers[h.register] = value
-		differ |= (value ^ ts.registers[h.like]) << (h.beyond % 64)
 		binary.LittleEndian.PutUint64(out[size&(runSize-1):], value)
-		size += int(h.kept)
+		size += int(h.size)
+	}
+	for i := range r.checks.count {
+		h := &r.checks.list[i%runHoles]
+		differ |= (load(in[:], int(h.at%runSize)) ^ ts.registers[h.register]) << (-8 * int(h.size) & 63)
 	}
 	return size, differ == 0
 }
@@ -201,8 +201,8 @@ func (ts *templates) match(out, in *[Slack]byte, r *run) (size int, ok bool) {
 func (e *Encoder) follow(g *guess, deadline uint64) bool {
 	ts, in, at, time, out := &e.templates, e.entry, e.done, e.time, appendNumber(e.out, int(g.number))
 	if g.leading&leadingClient != 0 {
-		from, to := stringAt(in, at)
-		if to == unknown {
+		from, to := shortStringAt(in, at)
+		if to > len(in) {
 			return false
 		}
 		out, at = e.AppendClient(out, in[from:to]), to
@@ -232,9 +232,9 @@ func (e *Encoder) follow(g *guess, deadline uint64) bool {
 			time = load(in, at+int(r.timeEnd)-fixedSize)
 		}
 		if out, at = out[:end+size], at+int(r.size); s.op != noOperation {
-			from, to := stringAt(in, at)
+			from, to := shortStringAt(in, at)
 			switch {
-			case to == unknown:
+			case to > len(in):
 				return false
 			case s.op == opText:
 				out = append(out, in[at:to]...)
