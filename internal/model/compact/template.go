@@ -63,7 +63,10 @@ const (
 // templates has the parts of an encoder's templates.
 type templates struct {
 	// byShape is indexed by a shape's number.
-	byShape []template
+	byShape [1 + maxNames]struct {
+		template
+		tried bool
+	}
 	steps   []step
 	runs    []run
 	// numbers has the index of each run.
@@ -80,21 +83,22 @@ func (ts *templates) reset() {
 		ts.numbers = make(map[run]uint16)
 	}
 	clear(ts.numbers)
-	ts.byShape, ts.steps, ts.runs = ts.byShape[:0], ts.steps[:0], ts.runs[:0]
+	clear(ts.byShape[:])
+	ts.steps, ts.runs = ts.steps[:0], ts.runs[:0]
 }
 
 // of returns the template of a shape of the dictionary.
 func (ts *templates) of(number int, shape []byte) template {
-	if lacking := number + 1 - len(ts.byShape); lacking > 0 {
-		ts.byShape = append(ts.byShape, make([]template, lacking)...)
-	}
-	t := &ts.byShape[number]
-	if first := len(ts.steps); t.number == 0 && first < maxSteps && len(ts.runs) < maxRuns {
-		if *t = (template{uint16(number), uint16(first), 0, 0}); !ts.layOut(t, shape) {
-			*t, ts.steps = template{}, ts.steps[:first]
+	known := &ts.byShape[number]
+	if first := len(ts.steps); !known.tried && first < maxSteps && len(ts.runs) < maxRuns {
+		known.tried = true
+		if t := (template{number: uint16(number), firstStep: uint16(first)}); ts.layOut(&t, shape) {
+			known.template = t
+		} else {
+			ts.steps = ts.steps[:first]
 		}
 	}
-	return *t
+	return known.template
 }
 
 // layOut adds a template's steps. It refuses a shape that has an opBytes, as nothing shows where those bytes end.
