@@ -66,9 +66,9 @@ func (e *Encoder) AppendNames(buf []byte) []byte {
 // Encode appends the coding of an entry, which is a byte for its type and then its data. See Slack.
 func (e *Encoder) Encode(buf, entry []byte) []byte {
 	e.begin(buf, entry, 0)
-	if !e.guess(ofTimes, 0) {
+	if s := timesSignature(e.entry); !e.guess(s, 0) {
 		e.beginShape()
-		e.learn(ofTimes, 0, e.endShape(e.times()))
+		e.learn(s, 0, e.endShape(e.times()))
 	}
 	for e.done < len(entry) {
 		if s, deadline := writeSignature(e.entry, e.done); !e.guess(s, deadline) {

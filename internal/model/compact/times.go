@@ -29,3 +29,12 @@ func (e *Encoder) times() int {
 	e.time = binary.LittleEndian.Uint64(e.entry[at:])
 	return end
 }
+
+// timesSignature takes in the last word of times of the usual size, since a lane's shards differ there.
+func timesSignature(entry []byte) signature {
+	const usualEnd = 20
+	if len(entry) < usualEnd {
+		return ofTimes
+	}
+	return signature(load(entry, usualEnd-fixedSize)).with(0).with(min(len(entry)-usualEnd, 1))
+}
