@@ -16,7 +16,9 @@ func TestARecodedHeadDecodesToTheSameBytes(t *testing.T) {
 	const now, day = 1_800_000_000_000_000, 86400e6
 	time := rapid.OneOf(rapid.SampledFrom([]uint64{0, now, now + 3, now + day}), rapid.Uint64())
 	part := rapid.OneOf(
-		rapid.Custom(func(t *rapid.T) []byte { return codec.AppendUint([]byte("\x01\x05total"), rapid.Uint64().Draw(t, "total")) }),
+		rapid.Custom(func(t *rapid.T) []byte {
+			return codec.AppendUint([]byte("\x01\x05total"), rapid.Uint64().Draw(t, "total"))
+		}),
 		rapid.Custom(func(t *rapid.T) []byte { return codec.AppendFixed([]byte{4}, time.Draw(t, "deadline")) }),
 		rapid.Just([]byte("\x02\x05state\x06sorted")), rapid.Just([]byte("\x03\x07history\x09")), rapid.SliceOfN(rapid.ByteMax(9), 0, 3))
 	recoded := 0

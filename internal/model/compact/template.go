@@ -67,8 +67,8 @@ type templates struct {
 		template
 		tried bool
 	}
-	steps   []step
-	runs    []run
+	steps []step
+	runs  []run
 	// numbers has the index of each run.
 	numbers map[run]uint16
 

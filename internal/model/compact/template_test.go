@@ -46,8 +46,9 @@ func TestDeadlinesOfEveryLengthComeBackAfterEachOther(t *testing.T) {
 		for _, deadline := range []uint64{1<<bit - 1, 1 << bit} {
 			w := writeOf(deadline, 1, 1)
 			exact := entryOf(entry.Times{Time: someTime}, w)
-			// This answer has the usual length, and the low bytes of the deadline's varint.
-			low := slices.Concat(codec.AppendUint(nil, deadline), make([]byte, 8))[:8]
+			// This answer has the deadline's low bits in a varint of the usual length, which may be longer than it need be.
+			low := codec.AppendUint(nil, deadline|1<<56)[:8]
+			low[7] &^= 0x80
 			w.Answer = slices.Concat([]byte{8, 1, 0x1a, 9, 0x20}, low, w.Answer[4+w.Answer[3]:])
 			entries = append(entries, usual, usual, exact, exact, exact, usual, entryOf(entry.Times{Time: someTime}, w))
 		}
