@@ -17,7 +17,7 @@ func BenchmarkWarmWrite(b *testing.B) {
 	s := New(Config{Backend: &fakeBackend{submit: func(c *call.Call) { c.ReplyEncoded(api.Encoded{Body: answer, Now: now}) }}})
 	defer s.Shutdown(b.Context())
 	st := newStream(s, new(pass), nil, nobody{})
-	st.intake, st.replies = new(intake), new(replies)
+	st.intake, st.replies = new(intake), &replies{added: func() {}}
 	scan := &api.WriteRequest{Client: "hub-17/ABCDEFGHIJKL", Seq: now, Key: "run/parcel/0-1234567", Ops: []*api.Op{
 		api.NewMove("state", "sorted", "loaded"), api.NewAppend("history", strings.Repeat("x", 100)),
 	}}
