@@ -1,6 +1,7 @@
 package api
 
 import (
+	"encoding/binary"
 	"unicode/utf8"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -108,7 +109,7 @@ func (p *Plain) Next(op *PlainOp) bool {
 		good = !bounded || mayHaveCondition && !crossed
 	case r.enter(opAppend):
 		op.Kind, op.Field, op.Event = PlainAppend, r.bytes(opField), r.bytes(appendEvent)
-		good = utf8.Valid(op.Event)
+		good = isUTF8(op.Event)
 	case r.enter(opMove):
 		op.Kind, op.Field, op.From, op.To = PlainMove, r.bytes(opField), r.bytes(moveFrom), r.bytes(moveTo)
 		good = mayHaveCondition && isText(op.From, MaxStateSize) && isText(op.To, MaxStateSize)
@@ -130,4 +131,21 @@ func isPlainKey(key []byte) bool { return isName(key, MaxKeySize) && !IsClaim(ke
 
 func isName(text []byte, limit int) bool { return len(text) > 0 && isText(text, limit) }
 
-func isText(text []byte, limit int) bool { return len(text) <= limit && utf8.Valid(text) }
+func isText(text []byte, limit int) bool { return len(text) <= limit && isUTF8(text) }
+
+// isUTF8 is utf8.Valid, but quicker for the short ASCII texts of which a write has half a dozen. Its reads overlap, so that none is of a single byte.
+func isUTF8(text []byte) bool {
+	var seen uint64
+	switch size := len(text); {
+	case size >= 8:
+		seen = binary.LittleEndian.Uint64(text[size-8:])
+		for rest := text; len(rest) > 8; rest = rest[8:] {
+			seen |= binary.LittleEndian.Uint64(rest)
+		}
+	case size >= 4:
+		seen = uint64(binary.LittleEndian.Uint32(text) | binary.LittleEndian.Uint32(text[size-4:]))
+	case size > 0:
+		seen = uint64(text[0] | text[size/2] | text[size-1])
+	}
+	return seen&0x8080808080808080 == 0 || utf8.Valid(text)
+}

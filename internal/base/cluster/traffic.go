@@ -1,7 +1,7 @@
 package cluster
 
 // LatencyBounds are the upper ends of the buckets that answers are timed in, in seconds.
-var LatencyBounds = []float64{.001, .002, .005, .01, .02, .035, .05, .1, .2, .5, 1, 2, 5}
+var LatencyBounds = [...]float64{.001, .002, .005, .01, .02, .035, .05, .1, .2, .5, 1, 2, 5}
 
 // Traffic counts a node's work since it started. Two readings make a rate,
 // so no node keeps a history.

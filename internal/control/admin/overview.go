@@ -43,7 +43,7 @@ func (h *handler) overview(*http.Request) (any, error) {
 	state, seen := h.look()
 	overview := Overview{
 		Nodes: listNodes(state, seen), Moves: []Shard{},
-		Traffic: map[cluster.NodeID]cluster.Traffic{}, LatencyBounds: cluster.LatencyBounds,
+		Traffic: map[cluster.NodeID]cluster.Traffic{}, LatencyBounds: cluster.LatencyBounds[:],
 	}
 	for id, report := range seen.Reports {
 		overview.Traffic[id] = report.Traffic

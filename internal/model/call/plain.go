@@ -2,6 +2,7 @@ package call
 
 import (
 	"fmt"
+	"sync/atomic"
 
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/base/cluster"
@@ -47,8 +48,8 @@ func (s *Space) TakePlain(message []byte, replier Replier) bool {
 			b.Kind = WriteThen
 			text, plain = operation.PackPlain(appendFollowUpKey(text, key), &p, &b.Kinds)
 		}
-		var err error
-		if b.Lineage, err = cluster.ParseLineageName(p.Lineage); !plain || err != nil {
+		var known bool
+		if b.Lineage, known = parseLineage(p.Lineage); !plain || !known {
 			return false
 		}
 		b.ClientID, b.Seq, b.After, b.Fingerprint = digest.Bytes(p.Client), p.Seq, p.After, fingerprint(text[b.keyAt:])
@@ -60,6 +61,25 @@ func (s *Space) TakePlain(message []byte, replier Replier) bool {
 	s.Replier, s.Forwarded, s.Sender, s.Deadline = replier, false, 0, 0
 	s.tag, s.request, s.encoded = p.Tag, nil, append(room, message...)
 	return true
+}
+
+// latestLineage saves decoding what nearly all writes of a cluster have in common.
+var latestLineage atomic.Pointer[parsedLineage]
+
+type parsedLineage struct {
+	text string
+	name cluster.LineageName
+}
+
+func parseLineage(text []byte) (_ cluster.LineageName, ok bool) {
+	if latest := latestLineage.Load(); latest != nil && latest.text == string(text) {
+		return latest.name, true
+	}
+	name, err := cluster.ParseLineageName(text)
+	if err == nil && len(text) > 0 {
+		latestLineage.Store(&parsedLineage{string(text), name})
+	}
+	return name, err == nil
 }
 
 // SetAfter changes that of a write that has not been submitted. It returns the scratch space, for the next.

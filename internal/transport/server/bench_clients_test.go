@@ -43,10 +43,10 @@ type benchClient struct {
 	open   atomic.Int64
 
 	mu sync.Mutex
-	tally
+	clientTally
 }
 
-type tally struct {
+type clientTally struct {
 	waits   []time.Duration
 	refused int
 	// silence is the longest that a client with a request open went without a frame.
@@ -156,13 +156,13 @@ func (c *benchClient) listen() {
 }
 
 // collect sums the clients' tallies and starts new ones.
-func collect(clients []*benchClient) (sum tally) {
+func collect(clients []*benchClient) (sum clientTally) {
 	for _, c := range clients {
 		c.mu.Lock()
 		sum.waits = append(sum.waits, c.waits...)
 		sum.refused += c.refused
 		sum.silence = max(sum.silence, c.silence)
-		c.tally = tally{}
+		c.clientTally = clientTally{}
 		c.mu.Unlock()
 	}
 	return sum

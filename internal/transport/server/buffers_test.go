@@ -89,11 +89,10 @@ func TestNoStreamIsClosedForWhatRequestsHold(t *testing.T) {
 func TestANameWithFewCallsMayWaitAtAFullPort(t *testing.T) {
 	const places, names = 1024, 500
 	calls := &openWork{capacity: places * waitingWork}
-	q := calls.newQuota()
 	fill := func() (held int) {
 		for p := (&pass{account: new(account)}); calls.refusal(p, true, 0) == nil; held++ {
-			q.count(p.account, load{work: 1, waits: true}, 1)
-			t.Cleanup(func() { q.count(p.account, load{work: 1, waits: true}, -1) })
+			calls.count(p.account, load{work: 1, waits: true}, 1)
+			t.Cleanup(func() { calls.count(p.account, load{work: 1, waits: true}, -1) })
 		}
 		return held
 	}

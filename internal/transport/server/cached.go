@@ -97,7 +97,7 @@ func (cr *cachedReplies) flush() {
 		}
 	}
 	cr.stream.out.addFrames(b.frames)
-	server.metrics.answers[kindWrite][api.Outcome_APPLIED].Add(float64(applied))
+	server.metrics.add(kindWrite, api.Outcome_APPLIED, applied)
 	clear(b.owed)
 	cr.buffer, b.owed, b.frames = nil, b.owed[:0], b.frames[:0]
 	spareReplyBuffers.Put(b)

@@ -223,5 +223,5 @@ func (c *httpCall) Reply(response *api.Response) {
 }
 
 func (d *door) countOpen(a *account, c *call.Call, sign int64) {
-	d.quota.count(a, loadOf(c), sign)
+	d.quota.add(sign * d.calls.count(a, loadOf(c), sign))
 }

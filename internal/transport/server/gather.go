@@ -4,7 +4,7 @@ import "time"
 
 const (
 	// enoughBytes of replies make a packet cheap enough to go at once.
-	enoughBytes = keptBufferSize * 3 / 4
+	enoughBytes = 3 << 9
 	// crudePatience lets the answers to a turn's copies and to its new writes share one packet.
 	crudePatience = 100 * time.Millisecond
 )

@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// submitBatch calls go to the backend together, or fewer at the end of a pass.
+	// submitBatch calls go to the backend together, or fewer if they are large, or at the end of a pass.
 	submitBatch = 32
 	// maxSpareCalls covers the ups and downs of a poller's open calls. More go to spareCalls, which the collector empties.
 	maxSpareCalls = 1024
@@ -21,6 +21,7 @@ var spareCalls = sync.Pool{New: func() any { return new(streamCall) }}
 type intake struct {
 	spare []*streamCall
 	batch []*call.Call
+	work  int64 // of the batch, which its quota does not count yet
 }
 
 func (in *intake) newCall() *streamCall {
@@ -44,21 +45,23 @@ func (in *intake) recycle(c *streamCall) {
 	in.spare = append(in.spare, c)
 }
 
-func (in *intake) submit(backend Backend, c *call.Call) {
+func (in *intake) submit(backend Backend, q *quota, c *call.Call, work int64) {
 	if in == nil {
+		q.add(work)
 		backend.Submit(c)
 		return
 	}
-	in.batch = append(in.batch, c)
-	if len(in.batch) == submitBatch {
-		in.flush(backend)
+	in.batch, in.work = append(in.batch, c), in.work+work
+	if len(in.batch) == submitBatch || in.work >= submitBatch {
+		in.flush(backend, q)
 	}
 }
 
-func (in *intake) flush(backend Backend) {
+func (in *intake) flush(backend Backend, q *quota) {
 	if len(in.batch) > 0 {
+		q.add(in.work)
 		backend.Submit(in.batch...)
 		clear(in.batch)
-		in.batch = in.batch[:0]
+		in.batch, in.work = in.batch[:0], 0
 	}
 }

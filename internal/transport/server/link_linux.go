@@ -4,7 +4,6 @@ import (
 	"net"
 	"sync/atomic"
 	"time"
-	"unsafe"
 
 	"github.com/parcelwise/waybill/internal/base/prefetch"
 )
@@ -52,11 +51,9 @@ func (l *link) hangUp() {
 
 func (l *link) delivered() int64 { return l.socket.acknowledged() }
 
-func (l *link) prefetch() { prefetch.From(l, unsafe.Offsetof(l.stream)+hotStream) }
-
 // prefetchSocket follows prefetch.
 func (l *link) prefetchSocket() {
-	prefetch.Object(l.socket)
+	prefetch.ObjectToChange(l.socket)
 	prefetch.Object(l.tls)
 	l.prefetchAccess()
 }

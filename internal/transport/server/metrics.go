@@ -8,7 +8,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/parcelwise/waybill/api"
-	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/model/call"
 )
 
@@ -70,7 +69,7 @@ var droppedReasons = []string{
 // metrics holds each series that the hot path needs, so that it never looks up labels.
 type metrics struct {
 	answers [kinds][api.Outcome_INVALID + 1]prometheus.Counter
-	latency [kinds]prometheus.Observer
+	latency latency
 	causes  *prometheus.CounterVec
 	drops   *prometheus.CounterVec
 }
@@ -107,13 +106,8 @@ func newMetrics(registry *prometheus.Registry, s *Server) *metrics {
 		m.drops.WithLabelValues(reason)
 	}
 	answers := counters("answers_total", "Answers to clients. A read that was served has the outcome OK.", "kind", "outcome")
-	latency := factory.NewHistogramVec(prometheus.HistogramOpts{
-		Name:    "answer_seconds",
-		Help:    "Time from taking in a request to having its answer.",
-		Buckets: cluster.LatencyBounds,
-	}, []string{"kind"})
+	prefixed.MustRegister(&m.latency)
 	for k, name := range kindNames {
-		m.latency[k] = latency.WithLabelValues(name)
 		m.answers[k][0] = answers.WithLabelValues(name, "OK")
 		for outcome := api.Outcome_APPLIED; outcome <= api.Outcome_INVALID; outcome++ {
 			m.answers[k][outcome] = answers.WithLabelValues(name, outcome.String())
@@ -138,6 +132,13 @@ func (m *metrics) count(k kind, outcome api.Outcome, cause api.Cause) {
 	}
 }
 
-func (m *metrics) waited(k kind, wait time.Duration) { m.latency[k].Observe(wait.Seconds()) }
+// add is count for many answers that have no cause.
+func (m *metrics) add(k kind, outcome api.Outcome, answers int) {
+	if answers > 0 {
+		m.answers[k][outcome].Add(float64(answers))
+	}
+}
+
+func (m *metrics) waited(k kind, wait time.Duration) { m.latency.add(k, wait) }
 
 func (m *metrics) dropped(reason string) { m.drops.WithLabelValues(reason).Inc() }

@@ -16,8 +16,8 @@ const (
 	// With more than maxUnsent, or with the buffers full, an outbox takes only small responses.
 	maxUnsent         = 4 << 20
 	smallResponseSize = 256
-	// keptBufferSize bounds each of the two buffers that an idle outbox keeps.
-	keptBufferSize = 2 << 10
+	// minBufferSize is that of the smallest buffer that is recycled.
+	minBufferSize = 1 << 10
 	// maxChunkSize bounds one write, so that a slow client is seen to make progress.
 	maxChunkSize = 64 << 10
 
@@ -41,7 +41,7 @@ type outbox struct {
 	taken  []byte
 	offset int
 
-	// room is the first buffer. Most streams need no other, and it is fetched with them.
+	// room is the only buffer of an idle outbox. Most packets need no other, and it is fetched with the stream.
 	room [384]byte
 }
 
@@ -73,11 +73,8 @@ func (o *outbox) extend(bytes int, add func([]byte) []byte) {
 	before := len(o.frames)
 	if !o.closed {
 		if old := o.frames; before+bytes > cap(old) {
-			o.frames = append(recycle.Get(max(before+bytes, 2*cap(old)))[:0], old...)
-			// The room is a part of the stream, and must never reach the pool.
-			if cap(old) > len(o.room) {
-				recycle.Put(old)
-			}
+			o.frames = append(recycle.Get(max(before+bytes, 2*cap(old), minBufferSize))[:0], old...)
+			o.recycle(old)
 		}
 		o.frames = add(o.frames)
 		o.count(len(o.frames) - before)
@@ -94,17 +91,27 @@ func (o *outbox) extend(bytes int, add func([]byte) []byte) {
 // the writer be woken again. The writer tells advance how many it sent.
 func (o *outbox) next() []byte {
 	if o.offset == len(o.taken) {
-		spare := o.taken[:0]
-		if cap(spare) > keptBufferSize {
-			recycle.Put(spare)
-			spare = nil
-		}
+		o.recycle(o.taken)
 		o.mu.Lock()
-		o.taken, o.frames, o.offset = o.frames, spare, 0
-		o.awake = len(o.taken) > 0
+		o.taken, o.offset, o.awake = nil, 0, len(o.frames) > 0
+		if o.awake {
+			o.taken = o.frames
+		}
+		if o.frames = nil; !o.isRoom(o.taken) {
+			o.frames = o.room[:0]
+		}
 		o.mu.Unlock()
 	}
 	return o.taken[o.offset:min(len(o.taken), o.offset+maxChunkSize)]
+}
+
+func (o *outbox) isRoom(buf []byte) bool { return cap(buf) == len(o.room) }
+
+// recycle leaves out the room, which is a part of the stream and must never reach the pool.
+func (o *outbox) recycle(buf []byte) {
+	if cap(buf) > len(o.room) {
+		recycle.Put(buf)
+	}
 }
 
 func (o *outbox) advance(n int) {

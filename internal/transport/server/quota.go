@@ -72,16 +72,15 @@ type load struct {
 
 func loadOf(c *call.Call) load { return load{work: int32(c.Charge().Work), waits: c.Waits()} }
 
-// count adds a call to the open ones, or with a sign of -1 takes it back. It returns the change in its client's work.
-func (q *quota) count(a *account, l load, sign int64) (work int64) {
-	work = sign * int64(l.work)
+// count adds a call to the open ones, or with a sign of -1 takes it back. It returns the
+// work that the caller must add to its quota, or take from it. A read that waits has none.
+func (o *openWork) count(a *account, l load, sign int64) (work int64) {
+	a.countOpen(sign * int64(l.work))
 	if l.waits {
-		q.all.countWaiting(a, sign)
-	} else {
-		q.add(work)
+		o.countWaiting(a, sign)
+		return 0
 	}
-	a.countOpen(work)
-	return work
+	return int64(l.work)
 }
 
 func (o *openWork) countWaiting(a *account, sign int64) {
@@ -107,13 +106,19 @@ func (q *quota) setBehind(behind bool) {
 func (s *Server) Behind() bool { return s.calls.behind.Load() > 0 || len(s.firstPump) > 0 }
 
 // full reports whether streams must be left unread.
-func (q *quota) full() bool { return q.exceeds(q.all.limit()) }
+func (q *quota) full() bool { return q.fullWith(0) }
+
+// fullWith is full for a reader that has yet to add some work.
+func (q *quota) fullWith(more int64) bool { return q.exceedsWith(more, q.all.limit()) }
 
 // exceeds reports whether a limit leaves no room for the reader. A quarter of it is shared out, so that
 // the reader who happens to come first cannot take all. A closed port reads on, to refuse.
-func (q *quota) exceeds(limit int64) bool {
+func (q *quota) exceeds(limit int64) bool { return q.exceedsWith(0, limit) }
+
+func (q *quota) exceedsWith(more, limit int64) bool {
 	all := q.all
-	return all.work.Load() >= limit*3/4 && q.work.Load() > limit/4/all.quotas && !all.closed.Load()
+	// The reader's own count comes first, as no other processor changes it.
+	return q.work.Load()+more > limit/4/all.quotas && all.work.Load()+more >= limit*3/4 && !all.closed.Load()
 }
 
 func (o *openWork) limit() int64 {

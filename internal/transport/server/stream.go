@@ -68,10 +68,15 @@ func (st *stream) start(server *Server, pass *pass, early []byte, by carrier) {
 	st.out.buffered, st.out.writer, st.out.frames = st.in.buffered, by, st.out.room[:0]
 }
 
-// hotStream is about how many bytes of a stream an ordinary request or response touches. It serves only to prefetch them.
-const hotStream = unsafe.Offsetof(stream{}.out) + unsafe.Offsetof(outbox{}.room) + 128
+// These say about how many bytes of a stream an ordinary request or response touches, and how many of its carrier's
+// lie before them. They serve only to prefetch those.
+const (
+	hotForRequest = unsafe.Offsetof(stream{}.out) + unsafe.Offsetof(outbox{}.mu)
+	hotForReply   = unsafe.Offsetof(stream{}.out) + unsafe.Offsetof(outbox{}.room) + 256
+	hotCarrier    = 96
+)
 
-func (st *stream) prefetch() { prefetch.From(st, hotStream) }
+func (st *stream) prefetch(hot uintptr) { prefetch.Around(st, hotCarrier, hot) }
 
 // prefetchAccess follows prefetch.
 func (st *stream) prefetchAccess() {
@@ -114,7 +119,7 @@ func (st *stream) handle(message []byte, now time.Time) {
 		st.intake.recycle(c)
 		return
 	}
-	st.intake.submit(st.server.backend, &c.call.Call)
+	st.intake.submit(st.server.backend, st.quota, &c.call.Call, st.countOpen(c.load, 1))
 }
 
 // prepare makes c the call for message, or else answers it and returns false.
@@ -138,7 +143,6 @@ func (st *stream) prepare(c *streamCall, message []byte, now time.Time) bool {
 		c.original = st.copies.note(message, brief.Seq, time.Duration(server.window.Load()), now)
 	}
 	c.load, c.call.Sender = loadOf(&c.call.Call), st.pass.sender()
-	st.countOpen(c.load, 1)
 	return true
 }
 
@@ -179,8 +183,11 @@ func (st *stream) sendMap(request *api.Request, wish *api.MapRequest) {
 	st.send(st.server.stamp(&api.Response{Tag: request.Tag, Lineage: st.server.lineage(), Response: &api.Response_Map{Map: shardMap}}))
 }
 
-func (st *stream) countOpen(l load, sign int64) {
-	st.open.Add(st.quota.count(st.pass.account, l, sign))
+// countOpen is openWork.count for one of the stream's calls.
+func (st *stream) countOpen(l load, sign int64) (work int64) {
+	work = st.server.calls.count(st.pass.account, l, sign)
+	st.open.Add(sign * int64(l.work))
+	return work
 }
 
 func (st *stream) refuse(k kind, tag uint64, refusal *api.Answer) {

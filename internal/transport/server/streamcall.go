@@ -31,6 +31,9 @@ type streamCall struct {
 	call call.Space
 }
 
+// A response of more than largeResponseSize goes straight to the outbox, which has a bound on bytes.
+const largeResponseSize = 2 << 10
+
 // answeredCall is about how many bytes of a call finish touches. It serves only to prefetch them.
 const answeredCall = unsafe.Offsetof(streamCall{}.call) + 128
 
@@ -67,27 +70,26 @@ func (c *streamCall) ReplyEncoded(e api.Encoded) {
 }
 
 func (c *streamCall) handBack() {
-	// A large response goes straight to the outbox, which has a bound on bytes.
-	if len(c.encoded) > keptBufferSize || c.replies == nil || !c.replies.add(c) {
-		c.finish(time.Now())
+	if len(c.encoded) > largeResponseSize || c.replies == nil || !c.replies.add(c) {
+		var t tally
+		st := c.stream
+		c.finish(time.Now(), &t)
+		t.publish(st.server.metrics, st.quota)
 		spareCalls.Put(c)
 	}
 }
 
 // finish queues the response and counts it. The call is then free for another request.
-func (c *streamCall) finish(now time.Time) {
-	st, server := c.stream, c.stream.server
-	server.metrics.count(c.kind, c.outcome, c.cause)
-	if !c.load.waits {
-		server.metrics.waited(c.kind, now.Sub(c.started))
-	}
+func (c *streamCall) finish(now time.Time, t *tally) {
+	st := c.stream
+	t.count(c, now)
 	st.tellNews()
 	st.sendEncoded(c.encoded)
 	st.calls.remove(c.slot, c.started)
 	if c.original != nil {
 		c.answerCopies()
 	}
-	st.countOpen(c.load, -1)
+	t.work += st.countOpen(c.load, -1)
 	c.clear()
 }
 
@@ -153,24 +155,30 @@ func (rs *replies) finish(to *intake) {
 	calls := rs.calls
 	rs.calls = rs.spare
 	rs.mu.Unlock()
-	now := time.Now()
+	if len(calls) == 0 {
+		rs.spare = calls
+		return
+	}
+	var t tally
+	now, first := time.Now(), calls[0].stream
 	const step = 6 // calls between the fetch of a pointer and of what it points at
 	for i := -3 * step; i < len(calls); i++ {
 		if ahead := i + 3*step; ahead < len(calls) {
-			prefetch.From(calls[ahead], answeredCall)
+			prefetch.Around(calls[ahead], 0, answeredCall)
 		}
 		if ahead := i + 2*step; ahead >= 0 && ahead < len(calls) {
-			calls[ahead].stream.prefetch()
+			calls[ahead].stream.prefetch(hotForReply)
 		}
 		if ahead := i + step; ahead >= 0 && ahead < len(calls) {
 			calls[ahead].stream.prefetchAccess()
 		}
 		if i >= 0 {
 			rs.noteTaken(calls[i], now)
-			calls[i].finish(now)
+			calls[i].finish(now, &t)
 			to.recycle(calls[i])
 		}
 	}
+	t.publish(first.server.metrics, first.quota)
 	clear(calls)
 	rs.spare = calls[:0]
 }

@@ -20,20 +20,12 @@ func (s *Server) Traffic() cluster.Traffic {
 		}
 		traffic.Reads += countOf(s.metrics.answers[kindRead][outcome])
 	}
-	latency := valueOf(s.metrics.latency[kindWrite].(prometheus.Histogram)).GetHistogram()
-	for _, bucket := range latency.GetBucket() {
-		traffic.Latency = append(traffic.Latency, bucket.GetCumulativeCount())
-	}
-	traffic.Latency = append(traffic.Latency, latency.GetSampleCount())
+	traffic.Latency, _ = s.metrics.latency.within(kindWrite)
 	return traffic
 }
 
 func countOf(counter prometheus.Counter) uint64 {
-	return uint64(valueOf(counter).GetCounter().GetValue())
-}
-
-func valueOf(metric prometheus.Metric) *dto.Metric {
-	value := new(dto.Metric)
-	_ = metric.Write(value) // Counters and histograms never fail.
-	return value
+	var value dto.Metric
+	_ = counter.Write(&value) // Counters never fail.
+	return uint64(value.GetCounter().GetValue())
 }

@@ -60,7 +60,7 @@ func newTranscoder(body []byte) *transcoder {
 }
 
 func (t *transcoder) recycle() {
-	if t.in.Reset(new(bytes.Buffer)); cap(t.out) <= keptBufferSize {
+	if t.in.Reset(new(bytes.Buffer)); cap(t.out) <= largeResponseSize {
 		spareTranscoders.Put(t)
 	}
 }

@@ -111,8 +111,11 @@ func (st *stream) watch(now time.Time) {
 
 // watchLineage tells a stream of a recovery, so that no answer need repeat the lineage.
 func (st *stream) watchLineage(lineage string) {
-	if lineage != "" && lineage != st.pass.lineage {
-		st.pass.lineage = lineage
+	if lineage == "" {
+		return
+	}
+	if lineage != st.pass.lineage {
 		st.send(st.server.stamp(&api.Response{Lineage: lineage}))
 	}
+	st.pass.lineage = lineage // The next comparison then reads one string, and not each stream's own.
 }
