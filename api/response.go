@@ -53,10 +53,10 @@ func (r *Response) plainAnswer(message []byte) bool {
 		return false
 	}
 	f.end = len(message)
-	// A node adds this last.
+	// A node adds this last, and in some responses a few more fields.
 	r.GatherMicros = uint32(f.number(responseGather))
 	r.Response, s.kind.Answer = &s.kind, &s.body
-	return f.at == f.end
+	return f.at == f.end || r.UnmarshalVT(message[f.at:]) == nil
 }
 
 // decode returns nil unless all of f is one result of a common kind.

@@ -26,6 +26,7 @@ func FuzzResponse(f *testing.F) {
 	f.Add(encodeApplied(total, total, total))
 	f.Add(encodeApplied(&Result{}, &Result{Result: &Result_Existed{}}))
 	f.Add(append(encodeApplied(total), encodeApplied(state)...))
+	f.Add(AppendMessage(AppendMessage(nil, &Response{Response: &Response_Answer{Answer: &Answer{Outcome: Outcome_APPLIED}}, TurnMicros: 1, LapMicros: 12000}), &Response{GatherMicros: 1}))
 	f.Add(AppendMessage(nil, Refusal(Cause_OVERLOADED, "later").Response()))
 	f.Fuzz(func(t *testing.T, message []byte) {
 		want, got := new(Response), &Response{Hint: &Hint{Shard: 1}, RetryAfterMicros: 1}

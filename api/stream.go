@@ -23,7 +23,8 @@ package api
 // hold nothing but when the next is due.
 //
 // A node that is short of CPU sets GatherMicros in its responses. A client may
-// ignore it, and should if it is only waiting for its answers.
+// ignore it, and should if it is only waiting for its answers. Some also have TurnMicros and LapMicros,
+// which tell how much longer a packet could wait at no cost.
 const (
 	StreamPath     = "/v1/stream"
 	StreamProtocol = "waybill/1"

@@ -4722,7 +4722,11 @@ type Response struct {
 	// With the notice that requests wait their turn: how long the node may now be silent.
 	RetryAfterMicros uint32 `protobuf:"varint,11,opt,name=retry_after_micros,json=retryAfterMicros,proto3" json:"retry_after_micros,omitempty"`
 	// Set with a map, and in the notice that the lineage is no longer the one that the stream began with, or was last told.
-	Lineage       string `protobuf:"bytes,15,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	Lineage string `protobuf:"bytes,15,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	// A busy node begins on requests only at turns, which are lap_micros apart. One came turn_micros after it had read this
+	// request. They are set for the first request of a packet, on a stream that has asked for hints.
+	TurnMicros    uint32 `protobuf:"varint,18,opt,name=turn_micros,json=turnMicros,proto3" json:"turn_micros,omitempty"`
+	LapMicros     uint32 `protobuf:"varint,19,opt,name=lap_micros,json=lapMicros,proto3" json:"lap_micros,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4903,6 +4907,20 @@ func (x *Response) GetLineage() string {
 		return x.Lineage
 	}
 	return ""
+}
+
+func (x *Response) GetTurnMicros() uint32 {
+	if x != nil {
+		return x.TurnMicros
+	}
+	return 0
+}
+
+func (x *Response) GetLapMicros() uint32 {
+	if x != nil {
+		return x.LapMicros
+	}
+	return 0
 }
 
 type isResponse_Response interface {
@@ -5356,7 +5374,7 @@ const file_waybill_proto_rawDesc = "" +
 	"\x06import\x18\f \x01(\v2\x12.waybill.v1.ImportH\x00R\x06importB\t\n" +
 	"\arequest\"\x1a\n" +
 	"\x04Pong\x12\x12\n" +
-	"\x04open\x18\x01 \x03(\x04R\x04open\"\xeb\x05\n" +
+	"\x04open\x18\x01 \x03(\x04R\x04open\"\xab\x06\n" +
 	"\bResponse\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x10\n" +
 	"\x03now\x18\x02 \x01(\x04R\x03now\x12$\n" +
@@ -5376,7 +5394,11 @@ const file_waybill_proto_rawDesc = "" +
 	"\rgather_micros\x18\n" +
 	" \x01(\rR\fgatherMicros\x12,\n" +
 	"\x12retry_after_micros\x18\v \x01(\rR\x10retryAfterMicros\x12\x18\n" +
-	"\alineage\x18\x0f \x01(\tR\alineageB\n" +
+	"\alineage\x18\x0f \x01(\tR\alineage\x12\x1f\n" +
+	"\vturn_micros\x18\x12 \x01(\rR\n" +
+	"turnMicros\x12\x1d\n" +
+	"\n" +
+	"lap_micros\x18\x13 \x01(\rR\tlapMicrosB\n" +
 	"\n" +
 	"\bresponse*g\n" +
 	"\aOutcome\x12\x17\n" +

@@ -1559,6 +1559,8 @@ func (m *Response) CloneVT() *Response {
 	r.GatherMicros = m.GatherMicros
 	r.RetryAfterMicros = m.RetryAfterMicros
 	r.Lineage = m.Lineage
+	r.TurnMicros = m.TurnMicros
+	r.LapMicros = m.LapMicros
 	if m.Response != nil {
 		r.Response = m.Response.(interface{ CloneVT() isResponse_Response }).CloneVT()
 	}
@@ -4240,6 +4242,12 @@ func (this *Response) EqualVT(that *Response) bool {
 		return false
 	}
 	if this.Lineage != that.Lineage {
+		return false
+	}
+	if this.TurnMicros != that.TurnMicros {
+		return false
+	}
+	if this.LapMicros != that.LapMicros {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -8651,6 +8659,20 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.LapMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LapMicros))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x98
+	}
+	if m.TurnMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TurnMicros))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x90
+	}
 	if len(m.Lineage) > 0 {
 		i -= len(m.Lineage)
 		copy(dAtA[i:], m.Lineage)
@@ -10719,6 +10741,12 @@ func (m *Response) SizeVT() (n int) {
 	l = len(m.Lineage)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.TurnMicros != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TurnMicros))
+	}
+	if m.LapMicros != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LapMicros))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -21998,6 +22026,44 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 				m.Response = &Response_Imported{Imported: v}
 			}
 			iNdEx = postIndex
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TurnMicros", wireType)
+			}
+			m.TurnMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TurnMicros |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 19:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LapMicros", wireType)
+			}
+			m.LapMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LapMicros |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

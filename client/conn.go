@@ -37,6 +37,9 @@ type conn struct {
 		gathered int
 		timer    *time.Timer
 		broken   bool
+		// first is the tag of the first frame in unsent.
+		first uint64
+		turns turns
 	}
 }
 
@@ -69,7 +72,7 @@ func (c *conn) sendWithin(r *api.Request, wait time.Duration) {
 		return
 	}
 	if c.mu.unsent == nil {
-		c.mu.unsent = sendBuffers.Get().(*[]byte)
+		c.mu.unsent, c.mu.first = sendBuffers.Get().(*[]byte), r.Tag
 	}
 	if len(*c.mu.unsent) < maxUnsent {
 		*c.mu.unsent = api.AppendFrame(*c.mu.unsent, r)
@@ -93,6 +96,9 @@ func (c *conn) flush() {
 		c.mu.Lock()
 		frames := c.mu.unsent
 		c.mu.unsent, c.mu.flushing = nil, frames != nil
+		if frames != nil {
+			c.mu.turns.sent(c.mu.first, c.driver.config.clock())
+		}
 		c.mu.Unlock()
 		if frames == nil {
 			return

@@ -58,6 +58,8 @@ type fakeCluster struct {
 	stepBack time.Duration // of cluster time alone
 	token    string
 	gather   time.Duration // that the nodes ask for
+	// lap, if set, is the time between the turns at which requests are served.
+	lap      time.Duration
 	service  time.Duration // for each answer, one after another
 	servedAt time.Time
 	nodes    []*fakeNode

@@ -66,6 +66,10 @@ func (f *fakeCluster) reply(c *fakeCall, response *api.Response) {
 	response.GatherMicros = uint32(f.gather.Microseconds())
 	at := time.Now()
 	if key := c.request.Key(); key != "" {
+		if f.lap != 0 {
+			turn := f.lap - time.Duration(at.UnixNano())%f.lap
+			at, response.TurnMicros, response.LapMicros = at.Add(turn), uint32(turn.Microseconds()), uint32(f.lap.Microseconds())
+		}
 		f.servedAt = at.Add(max(f.servedAt.Sub(at), 0) + f.service)
 		at = f.servedAt.Add(fakeCommit)
 		if shard := api.ShardOf(key, fakeShards); response.Hint == nil && f.owners[shard] != c.node.id {

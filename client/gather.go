@@ -13,12 +13,12 @@ func (c *conn) gather(wait time.Duration) bool {
 	if wait == 0 || c.mu.gathered+1 == enoughFrames || len(*c.mu.unsent) >= enoughBytes {
 		return false
 	}
-	c.mu.gathered++
-	switch {
-	case c.mu.gathered > 1:
-	case c.mu.timer == nil:
+	if c.mu.gathered++; c.mu.gathered > 1 {
+		return true
+	}
+	if wait = c.mu.turns.stretch(c.driver.config.clock(), wait); c.mu.timer == nil {
 		c.mu.timer = time.AfterFunc(wait, c.flushGathered)
-	default:
+	} else {
 		c.mu.timer.Reset(wait)
 	}
 	return true

@@ -164,6 +164,11 @@ func (c *conn) takeResponses(now time.Duration, responses []api.Response) {
 	if len(responses) == 0 {
 		return
 	}
+	c.mu.Lock()
+	for i := range responses {
+		c.mu.turns.answered(&responses[i])
+	}
+	c.mu.Unlock()
 	d := c.driver
 	now = d.lockAt(now)
 	c.pardon()

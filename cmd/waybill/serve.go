@@ -213,7 +213,7 @@ func (s *serveCommand) run(ctx context.Context) error {
 	extra.HandleFunc("/debug/pprof/profile", pprof.Profile)
 	extra.HandleFunc("/debug/pprof/trace", pprof.Trace)
 	config := server.Config{
-		Backend: n, Gather: n.Gather, Prompt: n.Prompt, Overloaded: n.Overloaded, Halted: n.Halted, Lineage: n.Lineage, Room: n.Room, CallMemory: n.CallMemory(),
+		Backend: n, Gather: n.Gather, Turn: n.Turn, Prompt: n.Prompt, Overloaded: n.Overloaded, Halted: n.Halted, Lineage: n.Lineage, Room: n.Room, CallMemory: n.CallMemory(),
 		Lacks:         n.Lacks,
 		IsUnrelatedTo: n.IsUnrelatedTo,
 		News:          n.News,

@@ -66,6 +66,11 @@ func (n *Node) timeBy(offsetOf func(*status) uint64) uint64 {
 // Gather returns how long clients' messages should wait to share packets.
 func (n *Node) Gather() time.Duration { return n.pacer.Pacing().Gather() }
 
+// Turn returns when the owners were last due to get their calls, and how often they do.
+func (n *Node) Turn() (last time.Time, lap time.Duration) {
+	return n.clocks.timeAt(time.Duration(n.lastTurn.Load())), time.Duration(n.lap.Load())
+}
+
 // Prompt reports whether the node waits for nothing.
 func (n *Node) Prompt() bool { return n.pacer.Pacing().Round == 0 }
 

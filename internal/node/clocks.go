@@ -45,6 +45,11 @@ func (c *clocks) monoAt(now time.Time) time.Duration {
 	return now.Sub(c.started) + time.Duration(c.correction.Load())
 }
 
+// timeAt is the inverse of monoAt.
+func (c *clocks) timeAt(mono time.Duration) time.Time {
+	return c.started.Add(mono - time.Duration(c.correction.Load()))
+}
+
 // read is for the rounds. Its monotonic time never goes back. A suspension shows at once, as the wall clock goes on in it.
 func (c *clocks) read() (mono time.Duration, wall uint64) {
 	now := time.Now()

@@ -70,6 +70,9 @@ func (n *Node) runRounds() {
 			n.mark.NoteAlive(rundir.SinceBoot())
 			noteAliveAt = in.Mono + timeout.Heartbeat
 		}
+		lastTurn, lap := n.core.Turn()
+		n.lastTurn.Store(int64(lastTurn))
+		n.lap.Store(int64(lap))
 		n.witnessed.Store(n.core.Witnessed())
 		n.reckoned.Store(n.core.Reckoned())
 		n.roundMono.Store(int64(in.Mono))

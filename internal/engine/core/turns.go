@@ -20,7 +20,7 @@ const (
 
 // turns decides which rounds give the owners their calls.
 type turns struct {
-	// come is set if this round does. The last that did began at last, and the next is due a lap later.
+	// come is set if this round does. The last that did was due at last, and the next is due a lap later.
 	come      bool
 	last, lap time.Duration
 	// laps numbers the present lap. When that comes round again, a few calls wait that need not.
@@ -56,11 +56,15 @@ func (t *turns) begin(now, lap time.Duration) {
 	}
 	t.lap = lap
 	if t.come = now >= t.due(); t.come {
-		t.last, t.laps = now, t.laps+1
+		// A late round does not move the later turns, as clients time their packets by them.
+		t.last, t.laps = now-(now-t.last)%max(lap, 1), t.laps+1
 	}
 }
 
 func (t *turns) due() time.Duration { return t.last + t.lap }
+
+// Turn returns when the last turn was due, and the lap. That is 0 while each round is a turn.
+func (c *Core) Turn() (last, lap time.Duration) { return c.turns.last, c.turns.lap }
 
 // holds counts a call that has not come by another node, and reports whether it must wait.
 func (t *turns) holds(shard uint32) bool {

@@ -133,3 +133,17 @@ func TestForwardedWritesShareTheEntriesOfTheOwnersOwnClients(t *testing.T) {
 	}
 	require.Equal(t, 2*laps*roundsInLap*writesInRound, nodes.applied, "a write that was overtaken is not applied")
 }
+
+func TestLateRoundsDoNotMoveTheTurns(t *testing.T) {
+	const lap = 12 * time.Millisecond
+	var ts turns
+	for now := time.Second; now < 2*time.Second; now += 1700 * time.Microsecond {
+		was := ts
+		ts.counted += worthALap
+		if ts.begin(now, lap); was.lap == lap {
+			require.Zero(t, (ts.last-was.last)%lap)
+			require.Less(t, now-ts.last, lap)
+		}
+	}
+	require.Equal(t, lap, ts.lap)
+}

@@ -172,7 +172,8 @@ func startRig(t testing.TB, via transport, submit func(*call.Call)) *rig {
 	extra := http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusTeapot) })
 	config := Config{Backend: r.backend, Extra: extra, Tokens: via.tokens, CallMemory: via.memory, HostNames: []string{"store.example"}}
 	config.Gather = func() time.Duration { return time.Duration(r.backend.gather.Load()) }
-	config.Lap = func() time.Duration { return time.Duration(r.backend.lap.Load()) }
+	began := time.Now()
+	config.Turn = func() (time.Time, time.Duration) { return began, time.Duration(r.backend.lap.Load()) }
 	config.Overloaded, config.Halted = r.backend.overloaded.Load, r.backend.halted.Load
 	config.Lineage = func() string { lineage, _ := r.backend.lineage.Load().(string); return lineage }
 	r.news = route.NewNews(1000)

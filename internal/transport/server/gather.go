@@ -1,6 +1,11 @@
 package server
 
-import "time"
+import (
+	"slices"
+	"time"
+
+	"github.com/parcelwise/waybill/api"
+)
 
 const (
 	// enoughBytes of replies make a packet cheap enough to go at once.
@@ -48,6 +53,20 @@ func (st *stream) gathers(waited, usual, lap time.Duration) bool {
 	if st.open.Load() == 0 || st.out.unsent.Load() >= enoughBytes {
 		return false
 	}
-	// A packet's own answers come within a lap. Those of the next are not worth that long.
-	return waited < st.patience(usual) || waited < usual+lap && !st.calls.allYoung()
+	// The answers to a later packet are a lap away.
+	return waited < st.patience(usual) && (lap <= usual || st.share.Crude || !st.calls.allYoung())
+}
+
+// appendTurn adds to an encoded response when the next turn came after its request was read, unless there are no turns.
+func (s *Server) appendTurn(response []byte, read time.Time) []byte {
+	last, lap := s.turn()
+	if lap == 0 {
+		return response
+	}
+	next := (last.Sub(read)%lap + lap) % lap
+	turn := api.Response{TurnMicros: uint32(next.Microseconds()), LapMicros: uint32(lap.Microseconds())}
+	start, size := len(response), turn.SizeVT()
+	response = slices.Grow(response, size)[:start+size]
+	_, _ = turn.MarshalToSizedBufferVT(response[start:]) // It can't fail. Unlike AppendMessage, it leaves turn on the stack.
+	return response
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/model/call"
 )
 
@@ -32,9 +33,10 @@ func TestAReplyWaitsOnlyForCompanyAndOnlyAsAllowed(t *testing.T) {
 	require.Zero(t, p.receive().GatherMicros)
 }
 
-func TestAReplyWaitsOutALapForThoseThatCameWithIt(t *testing.T) {
+func TestWithTurnsAReplyWaitsOnlyForThoseThatCameWithIt(t *testing.T) {
 	calls := make(chan *call.Call, 2)
 	r := startRig(t, transport{}, func(c *call.Call) { calls <- c })
+	r.backend.gather.Store(int64(time.Hour))
 	r.backend.lap.Store(int64(time.Hour))
 	p := r.dial(write(1, "k"), write(2, "k"))
 	first, second := <-calls, <-calls
@@ -50,6 +52,28 @@ func TestAReplyWaitsOutALapForThoseThatCameWithIt(t *testing.T) {
 	require.EqualValues(t, 1, p.receive().Tag)
 	require.EqualValues(t, 2, p.receive().Tag)
 	apply(later)
+}
+
+func TestAHubServerIsToldWhenTheTurnCameForEachPacket(t *testing.T) {
+	const lap = time.Hour
+	began := time.Now()
+	r := startRig(t, transport{}, apply)
+	scanner := r.dial()
+	r.header = api.HintsHeader + ": true\r\n"
+	hub := r.dial(write(1, "k"))
+	require.Zero(t, hub.receive().LapMicros)
+
+	r.backend.lap.Store(int64(lap))
+	hub.send(write(2, "k"), write(3, "k"))
+	first, second := hub.receive(), hub.receive()
+	require.Equal(t, api.Outcome_APPLIED, first.GetAnswer().Outcome)
+	require.EqualValues(t, lap.Microseconds(), first.LapMicros)
+	require.Less(t, first.TurnMicros, first.LapMicros)
+	require.GreaterOrEqual(t, int64(first.TurnMicros), (lap - time.Since(began)).Microseconds())
+	require.Zero(t, second.LapMicros)
+
+	scanner.send(write(4, "k"))
+	require.Zero(t, scanner.receive().LapMicros)
 }
 
 func TestAnOverloadedNodeHoldsACrudeClientsReplyButNotForEver(t *testing.T) {

@@ -37,7 +37,8 @@ type slot struct {
 	used     bool
 }
 
-func (o *openCalls) add(tag uint64, now time.Time) (at int32) {
+// add returns the call's slot, and whether it is the first of those that are read together.
+func (o *openCalls) add(tag uint64, now time.Time) (at int32, first bool) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if o.slots == nil {
@@ -53,7 +54,7 @@ func (o *openCalls) add(tag uint64, now time.Time) (at int32) {
 		o.latest.at, o.latest.count, o.latest.open = now, 0, 0
 	}
 	o.open, o.latest.open, o.latest.count = o.open+1, o.latest.open+1, o.latest.count+1
-	return at
+	return at, o.latest.count == 1
 }
 
 func (o *openCalls) remove(at int32, added time.Time) {

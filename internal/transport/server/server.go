@@ -47,8 +47,8 @@ type Config struct {
 	Backend Backend
 	// Gather says how long a request and its reply may wait in all to share packets: see gather.go.
 	Gather func() time.Duration
-	// Lap, if set, says how far apart the backend answers calls that came together. A reply waits that much longer for company.
-	Lap func() time.Duration
+	// Turn, if set, says when the backend has last begun on the calls that had gathered, and how often it does. With a lap of 0 they don't wait.
+	Turn func() (last time.Time, lap time.Duration)
 	// Prompt, if set, reports whether processors are so plentiful that nothing should wait for a poller's next pass.
 	Prompt func() bool
 	// Overloaded, if set, reports whether calls are queueing. Copies then get less: see turn.go.
@@ -90,7 +90,7 @@ type Config struct {
 type Server struct {
 	backend    Backend
 	gather     gather
-	lap        func() time.Duration
+	turn       func() (last time.Time, lap time.Duration)
 	metrics    *metrics
 	calls      openWork
 	prompt     func() bool
@@ -142,7 +142,7 @@ func New(config Config) *Server {
 	s := &Server{
 		backend:        config.Backend,
 		gather:         config.Gather,
-		lap:            config.Lap,
+		turn:           config.Turn,
 		prompt:         config.Prompt,
 		overloaded:     config.Overloaded,
 		halted:         config.Halted,
@@ -166,8 +166,8 @@ func New(config Config) *Server {
 	if s.overloaded == nil {
 		s.overloaded = func() bool { return false }
 	}
-	if s.lap == nil {
-		s.lap = func() time.Duration { return 0 }
+	if s.turn == nil {
+		s.turn = func() (time.Time, time.Duration) { return time.Time{}, 0 }
 	}
 	if s.lineage == nil {
 		s.lineage = func() string { return "" }

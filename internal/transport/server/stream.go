@@ -137,7 +137,7 @@ func (st *stream) prepare(c *streamCall, message []byte, now time.Time) bool {
 		st.refuse(kindOfCall(&c.call.Call), c.call.Tag(), refusal)
 		return false
 	}
-	c.slot = st.calls.add(c.call.Tag(), now)
+	c.slot, c.first = st.calls.add(c.call.Tag(), now)
 	c.stream, c.replies, c.started, c.kind = st, st.replies, now, kindOfCall(&c.call.Call)
 	if brief.IsWrite() {
 		c.original = st.copies.note(message, brief.Seq, time.Duration(server.window.Load()), now)

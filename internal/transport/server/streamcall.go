@@ -20,6 +20,7 @@ type streamCall struct {
 	load     load
 	slot     int32 // in the stream's openCalls
 	kind     kind
+	first    bool // of those that were read together
 
 	// A reply touches only these.
 	replies *replies // nil without a poller
@@ -84,6 +85,10 @@ func (c *streamCall) finish(now time.Time, t *tally) {
 	st := c.stream
 	t.count(c, now)
 	st.tellNews()
+	if c.first && st.pass.news != nil && c.original == nil {
+		// Only a client that sends calls to their owners has a use for this node's turns.
+		c.encoded = st.server.appendTurn(c.encoded, c.started)
+	}
 	st.sendEncoded(c.encoded)
 	st.calls.remove(c.slot, c.started)
 	if c.original != nil {

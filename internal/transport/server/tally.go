@@ -35,7 +35,7 @@ func (t *tally) count(c *streamCall, now time.Time) {
 	}
 }
 
-// publish adds the tally to the shared counts, and empties it.
+// publish adds the tally to the shared counts.
 func (t *tally) publish(m *metrics, q *quota) {
 	for k := range kinds {
 		if of := &t.byKind[k]; of.any {
@@ -45,5 +45,4 @@ func (t *tally) publish(m *metrics, q *quota) {
 		}
 	}
 	q.add(-t.work)
-	*t = tally{}
 }
