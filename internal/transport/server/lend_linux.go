@@ -20,9 +20,11 @@ func (s *Server) Receive() {
 }
 
 // Send sends the replies that are ready, if the poller can be borrowed. It then expects Receive soon, and says so.
+// Otherwise it has the pollers send them soon, if they are many.
 func (s *Server) Send() (borrowed bool) {
 	p := s.pollers.borrow()
 	if p == nil {
+		s.pollers.hasten()
 		return false
 	}
 	defer p.passing.Unlock()
@@ -38,4 +40,16 @@ func (ps *pollers) borrow() *poller {
 	}
 	p.alarm.Reset(lendTime)
 	return p
+}
+
+// worthAPass is how many replies are worth waking a poller for. A turn's come in one or two rounds.
+const worthAPass = 32
+
+// hasten ends the wait of each poller that has many replies.
+func (ps *pollers) hasten() {
+	for _, p := range ps.all {
+		if p.replies.count() >= worthAPass {
+			signal(p.answered)
+		}
+	}
 }

@@ -32,3 +32,17 @@ func TestThePollerTakesOverFromTheRounds(t *testing.T) {
 	r.stopNow()
 	require.False(t, r.Send())
 }
+
+func TestOnlyManyRepliesCutAPollersWaitShort(t *testing.T) {
+	newPoller := func(waiting int) *poller {
+		return &poller{replies: replies{calls: make([]*streamCall, waiting)}, answered: make(chan struct{}, 1)}
+	}
+	few, many := newPoller(worthAPass-1), newPoller(worthAPass)
+	s := new(Server)
+	s.pollers.all = []*poller{few, many}
+	for range 2 {
+		require.False(t, s.Send())
+	}
+	require.Empty(t, few.answered)
+	require.Len(t, many.answered, 1)
+}

@@ -147,10 +147,12 @@ func (rs *replies) add(c *streamCall) bool {
 	return !rs.closed
 }
 
-func (rs *replies) any() bool {
+func (rs *replies) any() bool { return rs.count() > 0 }
+
+func (rs *replies) count() int {
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
-	return len(rs.calls) > 0
+	return len(rs.calls)
 }
 
 // finish gives the calls back to their intake. All their memory is cold, so it is a pipeline:
