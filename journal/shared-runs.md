@@ -42,6 +42,9 @@ To compare 64 bytes at once, the encoder reads up to 72 beyond an entry. The sha
 | | The coder: their heads and answers | | −17%, −23% |
 | **All but the last** | Clusters: both logs and all coding, as a share of the rest of the node | 14.9% | 11.5% |
 
+One pair ran at full size on a quiet machine, at 330,000 writes a second. It had only the first two changes and the header's, and also two changes to the store that call the coder.
+Package `compact` went from 2.77 to 2.16 µs, and `longlog` from 0.78 to 0.60. The later changes have no figure at that size.
+
 A coded write took 109.3 bytes against 109.0, and 123.4 in both builds under the aged load, which the design was not made for. The signature of times was found with that load.
 A dictionary costs more to begin: one of only 112 writes took 11 µs more for entries, and 18 µs more for heads and answers.
 
@@ -66,7 +69,7 @@ These were not built.
 
 ## What stands in the way
 
-No function of these packages now has more than 0.3 µs. Looking up clients is the largest part, at about 0.4 µs with the store's share, and most of that is three loads that miss the cache.
+In the small clusters, no function of these packages now has more than about 0.35 µs. Looking up clients is the largest part, at about 0.4 µs with the store's share, and most of that is three loads that miss the cache.
 The rest is one parse, one checksum of the plain entry and three of its coding, and seven copies, at 0.03 to 0.1 µs each. Larger rounds would make the tables warmer and the syncs fewer, which no change here can.
 
 ## How it is tested
