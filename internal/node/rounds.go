@@ -8,6 +8,7 @@ import (
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/base/cores"
+	"github.com/parcelwise/waybill/internal/base/sleep"
 	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/control/catalog"
 	"github.com/parcelwise/waybill/internal/engine/core"
@@ -37,6 +38,12 @@ const smallMachine = 2
 
 // runRounds is the one goroutine that drives the core.
 func (n *Node) runRounds() {
+	alarm, err := sleep.NewAlarm()
+	if err != nil {
+		n.fail(err)
+		return
+	}
+	defer alarm.Close()
 	var in core.Input
 	var took, noteAliveAt time.Duration
 	timer, count := time.NewTimer(0), cores.Count()
@@ -92,7 +99,12 @@ func (n *Node) runRounds() {
 		if n.core.Gathers() {
 			earliest = max(earliest, n.core.NextRound())
 		}
-		time.Sleep(earliest - n.mono())
+		if lap > 0 {
+			// A write now waits for several of these sleeps in a row, and clients time their packets by the turn.
+			alarm.Sleep(min(earliest, lastTurn+lap) - n.mono())
+		} else {
+			time.Sleep(earliest - n.mono())
+		}
 		timer.Reset(n.core.NextRound() - n.mono())
 	}
 }

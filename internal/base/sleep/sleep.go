@@ -1,4 +1,4 @@
-// Package sleep has the wait that ends with its context.
+// Package sleep has the wait that ends with its context, and the one that ends on time.
 package sleep
 
 import (
