@@ -46,6 +46,7 @@ type lane struct {
 	deliveries deliveries
 	// What follows is left for the core.
 	served   int
+	visited  int
 	wishes   []wish
 	loads    []load
 	removals []shard.Summary

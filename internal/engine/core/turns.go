@@ -91,6 +91,9 @@ func (c *Core) takeTurn(lap time.Duration) {
 	if c.round.overloaded {
 		lap = 0
 	}
+	for _, l := range c.lanes {
+		c.turns.counted, l.visited = c.turns.counted+l.visited, 0
+	}
 	if c.turns.begin(c.now.Mono, lap); !c.turns.come {
 		return
 	}
@@ -113,6 +116,7 @@ func (c *Core) queueCall(shard uint32, next *call.Call) {
 
 // queueVisitor is queueCall for a call from another node.
 func (s *slot) queueVisitor(next *call.Call) {
+	s.lane.visited++
 	list := &s.lane.visitors
 	if !s.lane.core.turns.come {
 		list = &s.lane.early.visitors

@@ -18,8 +18,8 @@ type turnPlay struct {
 	callsInRound int
 	lapAt        func(round int) time.Duration
 	owns         func(round int, shard uint32) bool
-	// forwarded has each fourth call come from another node.
-	forwarded bool
+	// forwarded is how many of each four calls come from another node.
+	forwarded int
 }
 
 // run checks each shard's order, and returns the longest wait, and the calls that a visit to a shard had.
@@ -53,7 +53,7 @@ func (p turnPlay) run(t *testing.T) (longest time.Duration, together float64) {
 		c.takeTurn(lap)
 		for i := range p.callsInRound {
 			shard, next := dice.Uint32N(turnShards), &call.Call{Deadline: c.now.Mono}
-			if p.forwarded && i%4 == 0 {
+			if i%4 < p.forwarded {
 				visitors[shard] = append(visitors[shard], next)
 				c.slots[shard].queueVisitor(next)
 			} else {
@@ -81,13 +81,13 @@ func TestCallsWaitForTheTurnOnlyIfThatBringsThemTogether(t *testing.T) {
 	const lap = 8 * time.Millisecond
 	steady := func(int) time.Duration { return lap }
 
-	for _, forwarded := range []bool{false, true} {
+	for _, forwarded := range []int{0, 1, 4} {
 		longest, together := turnPlay{callsInRound: 160, lapAt: steady, forwarded: forwarded}.run(t)
 		require.Less(t, longest, lap)
 		require.Greater(t, together, 2.0)
 	}
 
-	longest, together := turnPlay{callsInRound: 160, lapAt: func(int) time.Duration { return 0 }, forwarded: true}.run(t)
+	longest, together := turnPlay{callsInRound: 160, lapAt: func(int) time.Duration { return 0 }, forwarded: 1}.run(t)
 	require.Zero(t, longest)
 	require.Less(t, together, 1.2)
 
@@ -100,7 +100,7 @@ func TestCallsWaitForTheTurnOnlyIfThatBringsThemTogether(t *testing.T) {
 
 func TestCallsKeepTheirOrderWhileTheLapAndTheOwnersChange(t *testing.T) {
 	longest, _ := turnPlay{
-		callsInRound: 160, forwarded: true,
+		callsInRound: 160, forwarded: 1,
 		lapAt: func(round int) time.Duration { return time.Duration(round/3%10) * time.Millisecond },
 		owns:  func(round int, shard uint32) bool { return (round+int(shard))/2%2 == 0 },
 	}.run(t)
