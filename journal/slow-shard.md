@@ -30,7 +30,20 @@ Two wider rules were tried. In the machine's random test, each let more writes e
 | A lane counts as slow from its first failure | 133 |
 | The same, and [lanes take turns at new ids](runs/lanes-take-turns-at-ids.patch) | 151 |
 
-The queue of asynchronous writes has a second pool of 10,000 places. A write uses that if the first is full, most of the 16 oldest writes wait for one shard, and it does not change that shard.
+A lane that answers late and never fails needed [a rule of its own](bugs/slow-shard-keeps-all-ids.md), which lets the other lanes pass the limit by half.
+It was tried for lanes of any length, and for those of over 16 writes. Neither doubled, lost or reordered a write in the random test, but both passed some of its bounds on writes that expire unsent.
+These are the counts in 3,000 seeds of four mixes that had passed a bound, each with 80,000 to 110,000 writes:
+
+| Which lanes can be late | | | | |
+|---|--:|--:|--:|--:|
+| None | 215 | 11,794 | 311 | 1,559 |
+| Those of over 16 writes | 239 | 11,722 | 311 | 1,562 |
+| All | 236 | 11,748 | 333 | 1,592 |
+
+Most of that may be chance, but a tenth more in one mix may not be. So only lanes of over 64 writes can be late, and a device with a short queue behaves as before.
+The bounds still hold, but say little of the rule, since that test's lanes are short. A second random test has long lanes, with lost messages and restarts and no disaster.
+
+The queue of asynchronous writes has a second pool of 10,000 places. A write uses that if the first is full, most of the 16 oldest writes wait for one shard or [for slow ones](bugs/two-dead-shards-close-the-spare-queue.md), and it changes no such shard.
 TypeScript's `room` takes the write's key for this.
 
 ## What is left
@@ -38,5 +51,4 @@ TypeScript's `room` takes the write's key for this.
 - A caller that makes a write to the slow shard still waits for room, so a program with one producer stops there. Go's gets `ErrQueueFull`.
 - Plain writes in Java, Python and TypeScript keep their order across shards, as is promised. So they wait for a slow shard until it is stuck.
 - Reads of a slow shard take places in Go as before.
-- A batcher or an outbox gives ids to its oldest writes first. So the backlog of a shard that is slow, but settles a write in one call of three, [still delays the others](bugs/slow-shard-keeps-all-ids.md).
-- Several slow shards that fill the first pool together [keep the second closed](bugs/two-dead-shards-close-the-spare-queue.md).
+- A batch is answered as a whole, so a write waits for those of a slow shard that share its batch. Only a shard with a backlog is sent by itself.

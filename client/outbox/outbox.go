@@ -39,8 +39,9 @@ type Config struct {
 	// defaults are 100,000 and 64 MiB. They are held in memory too, with their results.
 	MaxWrites, MaxBytes int
 	// MaxInFlight bounds the writes that have an id and no answer, apart from those of shards that are stuck. Slow shards count
-	// for half of it at most. The default, which is also the most, is 1,000.
-	// A large write counts as several, and after a silence the outbox starts from 16. A lower Client.MaxInFlight lowers it.
+	// for half of it at most, and the others may pass it by half beside a backlog whose answers are late.
+	// The default, which is also the most, is 1,000. A large write counts as several, and after a silence the outbox starts from 16.
+	// A lower Client.MaxInFlight lowers it.
 	MaxInFlight int
 }
 

@@ -20,6 +20,7 @@ var asyncCases = []testCase{
 	{"async-outcomes", time.Hour, asyncOutcomes},
 	{"async-slow-shard", time.Hour, asyncSlowShard},
 	{"async-slow-shard-fills-the-queue", time.Hour, asyncSlowShardFillsTheQueue},
+	{"async-stuck-shards-fill-the-queue", time.Hour, asyncStuckShardsFillTheQueue},
 	{"async-closed", time.Hour, asyncClosed},
 	{"async-killed", time.Hour, asyncKilled},
 	{"async-bounded", time.Hour, asyncBounded},
@@ -155,6 +156,34 @@ func asyncSlowShardFillsTheQueue(t *testing.T, r *rig) {
 	requireApplied(t, d.waitAsync(queue+20), collected(20)...)
 	held.mended.Store(true)
 	requireApplied(t, d.waitAsync(1+queue), fmt.Sprint(queue))
+}
+
+// asyncStuckShardsFillTheQueue has all shards but one share the queue's places, so that none has most of them.
+func asyncStuckShardsFillTheQueue(t *testing.T, r *rig) {
+	const queue = 10_000
+	var keys []string
+	for n := 0; len(keys) < shards; n++ {
+		if key := fmt.Sprint("parcel/", n); int(api.ShardOf(key, shards)) == len(keys) {
+			keys = append(keys, key)
+		}
+	}
+	sound, stuck := keys[0], keys[1:]
+	var refusals [shards]atomic.Int64
+	r.network.decideFates(func(i item) fate {
+		if !i.isWrite() || i.Key == sound {
+			return fate{}
+		}
+		refusals[api.ShardOf(i.Key, shards)].Add(1)
+		return fate{refusal: noMajority(i)}
+	})
+	d := r.start(nil)
+	for n := range queue {
+		d.writeAsync(stuck[n%len(stuck)], add("count", 1))
+		if n < len(stuck) {
+			require.Eventually(t, func() bool { return refusals[1+n].Load() > 1 }, patience, time.Millisecond)
+		}
+	}
+	requireApplied(t, d.waitAsync(d.writeAsync(sound, collect("passes")...)), collected(1)...)
 }
 
 // asyncClosed closes a client that has heard no answer. Another program ends each write by what it was told, and all apply once.

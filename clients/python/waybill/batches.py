@@ -72,7 +72,7 @@ class Batcher(Dispatcher[_Promise]):
     def __init__(self, name: str, transport: Transport, writer: Writer) -> None:
         super().__init__(name, transport)
         self._writer, self._turns = writer, writer.turns
-        # It guards the pools. The second is for the other shards, once a slow one has filled the first.
+        # It guards the pools. The second is for the other shards, once slow ones have filled the first.
         self._room, self._pool, self._spare = Monitor(), _Pool(), _Pool()
         # The places of the writes that the machine has, and those among them that are of the second pool.
         self._held = self._held_spare = 0
@@ -118,6 +118,7 @@ class Batcher(Dispatcher[_Promise]):
                 self._call(machine, call, [self._unsettled[item.number].write for item in call.items])
         late = self._behind and self._now - self._behind[0].since > _PATIENCE
         self.trouble = self._trouble_of(machine, out) or (Unavailable("WAITING", "an earlier plain write to the shard has no outcome yet") if late else None)
+        self._turns.slow_shards = machine.slow_shards()
         self._turns.batches_troubled = self.trouble is not None
         wake_at = min(out.wake_at or self._now + _TICK, self._now + _TICK) if self._behind else out.wake_at
         if not (settled := [self._unsettled.pop(save.number) for save in out.saves if save.result]):

@@ -83,7 +83,7 @@ class Client:
         """Starts a write, which goes in a batch with others. Each shard's apply in the order of the calls, plain ones too.
 
         It is retried until it has a final answer, or the client is closed. The call waits while 10,000 are unsettled.
-        If one slow shard has most of those, the other shards have as many again.
+        If slow shards have most of those, the other shards have as many again.
         """
         return self._parts().need_batcher().write(content(key, ops, then, parts), wait=True)
 

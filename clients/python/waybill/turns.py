@@ -68,6 +68,8 @@ class Turns:
         # Their sender sets these: what has it look at the line again, and whether some of them are in trouble.
         self.wake_batches: Callable[[], None] = lambda: None
         self.batches_troubled = False
+        # It also tells which shards it has found slow or stuck.
+        self.slow_shards: set[int] = set()
 
     def join(self, place: Place, call: Callable[[Place], T]) -> T:
         """Runs a call with its place in the line."""
@@ -98,12 +100,14 @@ class Turns:
         return awaited
 
     def avoids_slow_shard(self, ticket: Ticket) -> bool:
-        """Whether most of the oldest asynchronous writes wait for one shard, and the ticket's write would not."""
+        """Whether most of the oldest asynchronous writes wait for one shard, or for slow ones, and the ticket's write would not."""
         with self._monitor:
             oldest = list(itertools.islice(self._batched, _OLDEST))
         shards = self._transport.shards
         counts = Counter(shard for other in oldest for shard in other.shards(shards))
         slow = {shard for shard, count in counts.items() if 2 * count > len(oldest)}
+        if 2 * sum(not self.slow_shards.isdisjoint(other.shards(shards)) for other in oldest) > len(oldest):
+            slow |= self.slow_shards
         return bool(slow) and slow.isdisjoint(ticket.shards(shards))
 
     def join_batched(self, ticket: Ticket, offer: Callable[[], None]) -> None:

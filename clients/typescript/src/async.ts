@@ -39,7 +39,7 @@ export class AsyncWriter extends Dispatcher<AsyncPut> {
   readonly #writer: Writer;
   /** These wait for a plain write. They are older than all in `waiting`. */
   readonly #behind: AsyncPut[] = [];
-  /** The second is for the other shards, once a slow one has filled the first. */
+  /** The second is for the other shards, once slow ones have filled the first. */
   readonly #pools = [new Pool(), new Pool()];
   #last = 0;
 
@@ -76,7 +76,7 @@ export class AsyncWriter extends Dispatcher<AsyncPut> {
 
   #poolFor(records?: Records): Pool {
     const [pool, spare] = this.#pools;
-    return records && pool.taken >= places && this.#writer.turns.avoidsSlowShard(records) ? spare : pool;
+    return records && pool.taken >= places && this.#writer.turns.avoidsSlowShard(records, this.machine?.slowShards() ?? []) ? spare : pool;
   }
 
   wake(): void {

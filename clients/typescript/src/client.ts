@@ -90,7 +90,7 @@ export class Client {
 
   /**
    * Returns once fewer than 10,000 asynchronous writes wait, with one more counted for each 4 KiB. At twice as many, writeAsync throws QueueFull.
-   * If one slow shard has most of those, the other shards have as many again. Give the next write's key and parts to wait only for its own room.
+   * If slow shards have most of those, the other shards have as many again. Give the next write's key and parts to wait only for its own room.
    */
   room(key?: string, options: OtherRecords = {}): Promise<void> {
     return this.#async.room(key === undefined ? undefined : { key, with: options.parts?.slice() });

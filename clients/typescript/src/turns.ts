@@ -134,17 +134,19 @@ export class Turns {
     return ticket;
   }
 
-  /** Whether most of the oldest asynchronous writes wait for one shard, and a write to these records would not. */
-  avoidsSlowShard(records: Records): boolean {
+  /** Whether most of the oldest asynchronous writes wait for one shard, or for those that were found slow, and a write to these records would not. */
+  avoidsSlowShard(records: Records, foundSlow: number[]): boolean {
     const [{ shards }, counts] = [this.transport, new Map<bigint, number>()];
-    let seen = 0;
+    let [seen, waiting] = [0, 0];
     for (const ticket of this.#batched.keys()) {
       new Set(ticket.shards(shards)).forEach((shard) => counts.set(shard, (counts.get(shard) ?? 0) + 1));
+      waiting += Number(ticket.shards(shards).some((shard) => foundSlow.includes(Number(shard))));
       if (++seen === oldest) {
         break;
       }
     }
     const slow = [...counts].filter(([, count]) => 2 * count > seen).map(([shard]) => shard);
+    slow.push(...(2 * waiting > seen ? foundSlow.map(BigInt) : []));
     return slow.length > 0 && !new Ticket(records, 0).shards(shards).some((shard) => slow.includes(shard));
   }
 

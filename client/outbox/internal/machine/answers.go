@@ -20,7 +20,7 @@ func (m *Machine) itemsAnswered(f *flight, answers []*Answer) {
 		l, a := f.lanes[i], answers[i]
 		first := i == 0 || l != f.lanes[i-1]
 		if first {
-			failed = false
+			failed, l.late = false, l.hasBacklog() && m.now-f.sentAt >= lateCall
 		}
 		switch {
 		case a != nil && m.take(f, i, a):

@@ -82,7 +82,7 @@ func givingUp(lanes []*lane) (writes []*entry) {
 // unclaimed returns the oldest writes of these lanes that may get ids now, as far as there is room.
 func (m *Machine) unclaimed(lanes []*lane) (writes []*entry) {
 	room := m.limit - m.used
-	if room <= 0 || m.inLastMoments() {
+	if room+m.spare <= 0 || m.inLastMoments() {
 		return nil
 	}
 	for _, l := range lanes {
@@ -90,7 +90,7 @@ func (m *Machine) unclaimed(lanes []*lane) (writes []*entry) {
 		if count == len(l.writes) || count == 0 && l.busy || !m.takesIDs(l) {
 			continue
 		}
-		for _, e := range l.writes[count:min(count+int(room), len(l.writes))] {
+		for _, e := range l.writes[count:min(count+int(max(room+m.spareFor(l), 0)), len(l.writes))] {
 			if e.stream != l.writes[0].stream || e.hasID() || e.isListed() || e.givenUp || !m.cleared(l, e) || m.wouldCross(e) {
 				break
 			}
@@ -98,11 +98,13 @@ func (m *Machine) unclaimed(lanes []*lane) (writes []*entry) {
 		}
 	}
 	slices.SortFunc(writes, byNumber)
-	count := 0
-	for ; count < len(writes) && room > 0; count++ {
-		room -= writes[count].weight()
+	fitting := writes[:0]
+	for _, e := range writes {
+		if room+m.spareFor(m.lanes[e.home]) > 0 {
+			fitting, room = append(fitting, e), room-e.weight()
+		}
 	}
-	return writes[:count]
+	return fitting
 }
 
 func (m *Machine) claimIDs(s *stream, lanes []*lane, writes []*entry, lineage string) {

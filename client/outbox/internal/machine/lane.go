@@ -67,6 +67,7 @@ type lane struct {
 	shard  int64
 	writes []*entry
 	busy   bool
+	late   bool
 
 	// failures and silences count its calls in a row that settled nothing, with an answer and without.
 	failures, silences int64

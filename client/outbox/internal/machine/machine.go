@@ -20,8 +20,8 @@ type Machine struct {
 
 	contact
 	past
-	// limit bounds the weight of unanswered ids, and used is that weight.
-	limit, used int64
+	// limit bounds the weight of unanswered ids, and used is that weight. Lanes that are not late may pass it by spare.
+	limit, used, spare int64
 
 	flights  map[int64]*flight
 	lastCall int64
@@ -67,12 +67,14 @@ func (m *Machine) Step(now int64) Output {
 	var lanes []*lane
 	if m.inTouch() {
 		lanes = m.settleLanes()
+		m.noteLate(lanes)
 	}
 	m.greet()
 	if m.inTouch() {
 		owed := m.owedFarewells()
 		m.claim(lanes, owed)
 		m.send(lanes, len(owed) > 0)
+		m.awaitLate(lanes)
 	}
 	m.noteTrouble()
 

@@ -38,7 +38,7 @@ func (m *Machine) Put(now, number int64, key string, with []string, size int64) 
 	}}
 	e.setFloor(m.own.floors[shard])
 	mayHaveID := false
-	if m.inTouch() && m.writable && !m.inLastMoments() && m.used-m.lateWeight() < m.limit && !m.dead[shard] {
+	if m.inTouch() && m.writable && !m.inLastMoments() && m.used-m.lateWeight() < m.limit+m.spareFor(m.lanes[shard]) && !m.dead[shard] {
 		l := m.lanes[shard]
 		mayHaveID = l == nil || l.writes[0].stream == m.own && len(l.ids()) == len(l.writes) && m.takesIDs(l)
 	}

@@ -31,31 +31,44 @@ func (b *batch) add(l *lane, e *entry, item Item) {
 
 // send makes the calls for writes that have ids, and for those that must be looked for. While writes are held, it only looks up and cancels.
 func (m *Machine) send(lanes []*lane, held bool) {
-	var sound, troubled []*lane
+	var sound, late, troubled []*lane
 	for _, l := range lanes {
 		switch {
 		case l.busy || !m.due(l.retryAt):
 		case l.inTrouble():
 			troubled = append(troubled, l)
+		case l.late:
+			late = append(late, l)
 		default:
 			sound = append(sound, l)
 		}
 	}
 	slices.SortStableFunc(troubled, func(a, b *lane) int { return cmp.Compare(a.retryAt, b.retryAt) })
+	m.sendLanes(late, false, held)
 	m.sendLanes(sound, false, held)
 	m.sendLanes(troubled, true, held)
 }
 
 // sendLanes gives the first lane that is left the next call, and has all others join it that need the same.
 func (m *Machine) sendLanes(lanes []*lane, apart, held bool) {
-	calls, room := 0, m.limit
+	if len(lanes) == 0 {
+		return
+	}
+	calls, lateCalls, room := 0, 0, m.limit
 	for _, f := range m.flights {
 		if len(f.lanes) > 0 && f.apart == apart {
-			calls++
+			if calls++; slices.ContainsFunc(f.lanes, func(l *lane) bool { return l.late }) {
+				lateCalls++
+			}
 			if f.kind == Send && !apart {
 				room -= weightOf(f.entries)
 			}
 		}
+	}
+	if !apart && lanes[0].late {
+		calls = max(calls, lateCalls+1)
+	} else if !apart {
+		room += m.spare
 	}
 	for i := 0; i < len(lanes) && calls < maxBatches; i++ {
 		kind := m.nextCall(lanes[i])

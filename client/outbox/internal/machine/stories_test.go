@@ -412,6 +412,35 @@ var stories = []story{
 		}
 		d.intercept = nil
 	}, "APPLIED APPLIED APPLIED APPLIED"},
+	{"late-shard", "A shard with a backlog answers late, and never fails. The other shard's writes wait for none of its calls.", func(w *world, d *device) {
+		w.maxInFlight, d.slowKeys = 8, []string{here}
+		d.open().scan(slices.Repeat([]string{here}, 90)...)
+		for range 3 {
+			d.run(200 * millisecond)
+			d.scan(slices.Repeat([]string{there}, 6)...)
+			d.run(900 * millisecond)
+			for _, r := range d.rows {
+				if r.Key == there {
+					w.t.Fatalf("write %d still waits", r.Number)
+				}
+			}
+		}
+		d.slowKeys = nil
+	}, strings.TrimSpace(strings.Repeat("APPLIED ", 108))},
+	{"late-shard-undecided", "A node says after a second that a backlog's writes are undecided. The other shard does not wait for three such calls.", func(w *world, d *device) {
+		w.maxInFlight, d.slowKeys = 8, []string{here}
+		d.intercept = func(call Call) (*Reply, bool) {
+			undecided := slices.Repeat([]Answer{{Outcome: "UNKNOWN", Cause: "TIMED_OUT"}}, len(call.Items))
+			return &Reply{Answers: undecided}, call.Kind == Send && d.rows[call.Items[0].Number].Key == here
+		}
+		d.open().scan(slices.Repeat([]string{here}, 65)...)
+		d.run(2 * second)
+		d.scan(there)
+		if d.run(400 * millisecond); len(d.rows) != 65 {
+			w.t.Fatalf("the file has %d writes", len(d.rows))
+		}
+		d.slowKeys, d.intercept = nil, nil
+	}, strings.TrimSpace(strings.Repeat("APPLIED ", 66))},
 	{"locked", "A part's shard is dead. The write is set aside as trouble, and its id does not count against the limit.", func(w *world, d *device) {
 		w.shards = newWorld(w.t, 1, 64).shards
 		w.maxInFlight, w.shardOf(there).downUntil = 1, w.now+3*second

@@ -129,6 +129,8 @@ type device struct {
 	opened, wakeAt int64
 	waiting        []waitingPut
 	trouble        *Answer
+	// A call for one of these keys takes 1.5 s longer.
+	slowKeys []string
 }
 
 type waitingPut struct {
@@ -280,6 +282,9 @@ func (d *device) call(call Call) {
 	if d.bytesPerSecond != 0 {
 		d.busyUntil = max(d.busyUntil, d.now) + bytes*second/d.bytesPerSecond
 		way += d.busyUntil - d.now
+	}
+	if slices.ContainsFunc(scans, func(s *scan) bool { return slices.Contains(d.slowKeys, s.key) }) {
+		way += 1500 * millisecond
 	}
 	if d.chance(d.lateness) && !poison {
 		d.late = append(d.late, func() { d.serve(call, scans) })

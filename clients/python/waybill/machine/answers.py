@@ -1,6 +1,7 @@
 """What the answers to sends, look-ups and cancels mean."""
 
 from .lanes import Entry, Flight, Lane
+from .late import is_late
 from .lookback import search_answered
 from .messages import SECOND, Answer, Reply
 from .older import refuses_doubt
@@ -32,7 +33,7 @@ def items_answered(m: State, flight: Flight, answers: list[Answer | None]) -> No
     answered, failed = 0, False
     for i, (e, lane, answer) in enumerate(zip(flight.entries, flight.lanes, answers)):
         if first := i == 0 or lane is not flight.lanes[i - 1]:
-            failed = False
+            failed, lane.late = False, is_late(m, lane, flight.sent_at)
         if answer and _take(m, flight, i, answer):
             answered += e.weight
             if first:

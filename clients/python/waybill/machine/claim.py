@@ -7,6 +7,7 @@ from typing import Iterator
 from .event import NO_MORE_IDS, Claim, parse_claim
 from .floor import above_id, unused_seq
 from .lanes import Entry, Flight, Lane, Record, by_number, weight_of
+from .late import spare_for
 from .lookback import cleared
 from .messages import Answer, Call, Reply
 from .parts import would_cross
@@ -42,13 +43,14 @@ def claim(m: State, lanes: list[Lane], owed: list[Record]) -> None:
 def _unclaimed(m: State, lanes: list[Lane]) -> list[Entry]:
     """The oldest writes of these lanes that may get ids now, as far as there is room."""
     room = m.limit - m.used
-    if room <= 0 or m.in_last_moments():
+    if room + m.spare <= 0 or m.in_last_moments():
         return []
     writes = []
-    for e in heapq.merge(*(_claimable(m, lane) for lane in lanes), key=by_number):
-        writes.append(e)
-        if (room := room - e.weight) <= 0:
-            break
+    for e in heapq.merge(*(islice(_claimable(m, lane), max(room + spare_for(m, lane), 0)) for lane in lanes), key=by_number):
+        if room + spare_for(m, m.lanes[e.home]) > 0:
+            writes.append(e)
+            if (room := room - e.weight) + m.spare <= 0:
+                break
     return writes
 
 

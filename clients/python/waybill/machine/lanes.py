@@ -136,6 +136,7 @@ class Lane:
     shard: int
     writes: list[Entry] = field(default_factory=list)
     busy: bool = False
+    late: bool = False
     # Its calls in a row that settled nothing, with an answer and without.
     failures: int = 0
     silences: int = 0

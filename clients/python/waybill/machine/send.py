@@ -17,7 +17,8 @@ _BATCH_SHARE = MAX_ITEMS // _MAX_BATCHES
 def send(m: State, lanes: list[Lane], held: bool) -> None:
     """While writes are held, it only looks up and cancels."""
     free = [lane for lane in lanes if not lane.busy and m.due(lane.retry_at)]
-    _send_lanes(m, [lane for lane in free if not lane.in_trouble()], held, apart=False)
+    for late in (True, False):
+        _send_lanes(m, [lane for lane in free if not lane.in_trouble() and lane.late == late], held, apart=False)
     _send_lanes(m, sorted((lane for lane in free if lane.in_trouble()), key=lambda lane: lane.retry_at), held, apart=True)
 
 
@@ -27,6 +28,10 @@ def _send_lanes(m: State, lanes: list[Lane], held: bool, apart: bool) -> None:
     if (calls := len(flights)) >= _MAX_BATCHES or not lanes:
         return
     room = m.limit - sum(weight_of(flight.entries) for flight in flights if flight.call.kind == "send" and not apart)
+    if not apart and lanes[0].late:
+        calls = max(calls, 1 + sum(any(lane.late for lane in flight.lanes) for flight in flights))
+    elif not apart:
+        room += m.spare
     needs = [(lane, need) for lane in lanes if (need := _next_call(m, lane))]
     for i, (leader, kind) in enumerate(needs):
         if calls == _MAX_BATCHES or leader.busy or kind == "send" and (held or room <= 0):

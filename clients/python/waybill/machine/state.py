@@ -33,9 +33,9 @@ class State:
         self.visitors: dict[int, deque[Entry]] = {}
         # That of new writes.
         self.own = self.new_stream()
-        # The limit bounds the weight of unanswered ids, which is used.
+        # The limit bounds the weight of unanswered ids, which is used. Lanes that are not late may pass it by spare.
         self.limit = self.first_limit = min(_FIRST_LIMIT, max_in_flight)
-        self.used = 0
+        self.used = self.spare = 0
         self.flights: dict[int, Flight] = {}
         self.last_call = 0
         # The writes that the next step saves, and that step as it is made.

@@ -7,6 +7,7 @@ from .answers import answers_of, items_answered
 from .claim import claim, claim_answered, read_answered
 from .floor import NO_FLOOR
 from .lanes import Entry, Lane, Record, by_number, weight_of
+from .late import await_late, note_late, spare_for
 from .lookback import needs_search
 from .messages import MILLISECOND, SECOND, Output, Reply, Write
 from .parts import would_cross
@@ -57,6 +58,12 @@ class Machine(State):
         """A text with no blank and no "@". The driver saves it with each commit."""
         return past_of(self)
 
+    def slow_shards(self) -> set[int]:
+        """Those whose writes are known to wait for the shard itself, and not for the network."""
+        if self.missed:
+            return set()
+        return self.dead | {lane.shard for lane in self.lanes.values() if lane.stuck or lane.late or lane.is_slow()}
+
     def token(self, issued: int, expires: int) -> None:
         """Calls now carry another token, with these times, or with 0 for none."""
         self.token_fades = self.token_ends = 0
@@ -87,7 +94,7 @@ class Machine(State):
         shard = self.shard_of(key)
         e = Entry(Write(number, key, size, lineage=self.lineage, since=self.epoch + now, heard=self.recorded, part_keys=part_keys), self.own)
         e.is_new, (e.floor, e.floor_lineage) = True, self.own.floors.get(shard, NO_FLOOR)
-        has_room = self.used - self._late_weight() < self.limit
+        has_room = self.used - self._late_weight() < self.limit + spare_for(self, self.lanes.get(shard))
         may_have_id = has_room and self.in_touch() and self.writable and not self.in_last_moments() and self._takes_own_id(shard)
         self.enqueue(e)
         if may_have_id and not would_cross(self, e):
@@ -126,9 +133,11 @@ class Machine(State):
         lanes = self._settle_lanes() if self.in_touch() else []
         contact.greet(self)
         if self.in_touch():
+            note_late(self, lanes)
             owed = owed_farewells(self)
             claim(self, lanes, owed)
             send(self, lanes, held=bool(owed))
+            await_late(self, lanes)
         self._note_trouble()
         self._saving, self.changed = sorted(self.changed.values(), key=by_number), {}
         self.out.saves = [e.save() for e in self._saving]

@@ -2,6 +2,7 @@
 
 import type { Flight } from "./flight.js";
 import type { Entry, Lane } from "./lane.js";
+import { isLate } from "./late.js";
 import { searchAnswered } from "./lookback.js";
 import type { Machine } from "./machine.js";
 import { divide, garbled, isTokenCause, refusesToken, second, type Answer, type Reply } from "./messages.js";
@@ -37,6 +38,7 @@ export function itemsAnswered(m: Machine, f: Flight, answers: (Answer | undefine
     const [l, a] = [f.lanes[i], answers[i]];
     const first = l !== f.lanes[i - 1];
     failed &&= !first;
+    l.late = isLate(m, l, f.sentAt);
     const awaitsToken = a && isTokenCause(a) && !(a.outOfScope && f.call.kind === "send");
     const refused = a !== undefined && f.call.kind === "look" && refusesDoubt(f.call.items[i], a);
     e.undoubted ||= refused;

@@ -4,6 +4,7 @@ import { claimOf, eventOf, type Claim } from "./event.js";
 import type { Flight } from "./flight.js";
 import { aboveId, unusedSeq } from "./floor.js";
 import { byNumber, weightOf, type Entry, type Lane, type Stream } from "./lane.js";
+import { spareFor } from "./late.js";
 import { cleared } from "./lookback.js";
 import type { Machine } from "./machine.js";
 import { divide, type Answer, type Reply } from "./messages.js";
@@ -57,7 +58,7 @@ export function takesIDs(m: Machine, l: Lane): boolean {
 /** Returns the oldest writes of these lanes that may get ids now, as far as there is room. */
 function unclaimed(m: Machine, lanes: Lane[]): Entry[] {
   let room = m.limit - m.used;
-  if (room <= 0 || m.inLastMoments()) {
+  if (room + m.spare <= 0 || m.inLastMoments()) {
     return [];
   }
   const writes: Entry[] = [];
@@ -66,19 +67,21 @@ function unclaimed(m: Machine, lanes: Lane[]): Entry[] {
     if (count === l.writes.length || (count === 0 && l.busy) || !takesIDs(m, l)) {
       continue;
     }
-    for (const e of l.writes.slice(count, count + room)) {
+    for (const e of l.writes.slice(count, count + Math.max(room + spareFor(m, l), 0))) {
       if (e.stream !== l.writes[0].stream || e.hasID() || e.isListed() || e.givenUp || !cleared(m, l, e) || wouldCross(m, e)) {
         break;
       }
       writes.push(e);
     }
   }
-  writes.sort(byNumber);
-  let count = 0;
-  for (; count < writes.length && room > 0; count++) {
-    room -= writes[count].weight;
+  const fitting: Entry[] = [];
+  for (const e of writes.sort(byNumber)) {
+    if (room + spareFor(m, m.lanes.get(e.home)) > 0) {
+      fitting.push(e);
+      room -= e.weight;
+    }
   }
-  return writes.slice(0, count);
+  return fitting;
 }
 
 function claimIDs(m: Machine, s: Stream, lanes: Lane[], writes: Entry[], listed: string): void {

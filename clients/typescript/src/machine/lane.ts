@@ -112,6 +112,7 @@ export interface Search {
 export class Lane {
   writes: Entry[] = [];
   busy = false;
+  late = false;
   // Its calls in a row that settled nothing, with an answer and without.
   failures = 0;
   silences = 0;

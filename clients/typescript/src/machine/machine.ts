@@ -7,6 +7,7 @@ import { Contact } from "./contact.js";
 import { occupy, type Flight, type Load } from "./flight.js";
 import { hashOf } from "./hash.js";
 import { byNumber, Entry, Lane, Stream, weightOf } from "./lane.js";
+import { awaitLate, noteLate, spareFor } from "./late.js";
 import { needsSearch } from "./lookback.js";
 import { divide, millisecond, noState, refusesToken, second } from "./messages.js";
 import type { Answer, Config, Output, Reply, Request, Write } from "./messages.js";
@@ -41,6 +42,8 @@ export class Machine extends Contact {
   /** It bounds the weight of unanswered ids, and used is that weight. */
   limit: number;
   used = 0;
+  /** Lanes that are not late may pass the limit by so much. */
+  spare = 0;
   /** The stream of new writes. */
   own: Stream;
   /** The highest id that the file knows a shard to have recorded. The driver saves it with each commit. */
@@ -111,7 +114,8 @@ export class Machine extends Contact {
       e.state.heard = this.recorded;
     }
     const l = this.lanes.get(shard);
-    const mayHaveID = this.inTouch() && this.writable && !this.inLastMoments() && this.used - this.#lateWeight() < this.limit && !this.dead.has(shard) &&
+    const hasRoom = this.used - this.#lateWeight() < this.limit + spareFor(this, this.lanes.get(shard));
+    const mayHaveID = this.inTouch() && this.writable && !this.inLastMoments() && hasRoom && !this.dead.has(shard) &&
       (!l || (l.writes[0].stream === this.own && l.ids().length === l.writes.length && takesIDs(this, l)));
     this.#enqueue(e);
     if (mayHaveID && !wouldCross(this, e)) {
@@ -119,6 +123,11 @@ export class Machine extends Contact {
       this.used += e.weight;
     }
     this.changed.add(e);
+  }
+
+  /** Those whose writes are known to wait for the shard itself, and not for the network. */
+  slowShards(): number[] {
+    return this.missed > 0 ? [] : [...this.dead, ...[...this.lanes.values()].filter((l) => l.stuck || l.late || l.isSlow()).map((l) => l.shard)];
   }
 
   /** That of the claims that are late. Their shard may be dead, and a put that they kept from an id would wait for it too. */
@@ -161,9 +170,11 @@ export class Machine extends Contact {
     const lanes = this.inTouch() ? this.#settleLanes() : [];
     this.#greet();
     if (this.inTouch()) {
+      noteLate(this, lanes);
       const owed = this.past.owed();
       claim(this, lanes, owed);
       send(this, lanes, owed.length > 0);
+      awaitLate(this, lanes);
     }
     this.#noteTrouble();
     this.#saving = [...this.changed].sort(byNumber);

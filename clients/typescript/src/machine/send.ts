@@ -36,7 +36,9 @@ class Batch implements Load {
 /** While writes are held, it only looks up and cancels. */
 export function send(m: Machine, lanes: Lane[], held: boolean): void {
   const ready = lanes.filter((l) => !l.busy && m.due(l.retryAt));
-  sendLanes(m, ready.filter((l) => !l.inTrouble()), false, held);
+  for (const late of [true, false]) {
+    sendLanes(m, ready.filter((l) => !l.inTrouble() && l.late === late), false, held);
+  }
   sendLanes(m, ready.filter((l) => l.inTrouble()).sort((a, b) => a.retryAt - b.retryAt), true, held);
 }
 
@@ -48,6 +50,11 @@ function sendLanes(m: Machine, lanes: Lane[], apart: boolean, held: boolean): vo
       calls++;
       room -= f.call.kind === "send" && !apart ? weightOf(f.entries) : 0;
     }
+  }
+  if (!apart && lanes[0]?.late) {
+    calls = Math.max(calls, 1 + [...m.flights.values()].filter((f) => !f.apart && f.lanes.some((l) => l.late)).length);
+  } else if (!apart) {
+    room += m.spare;
   }
   for (let i = 0; i < lanes.length && calls < maxBatches; i++) {
     const kind = nextCall(m, lanes[i]);

@@ -24,7 +24,7 @@ final class AsyncWriter extends Dispatcher<AsyncWriter.Put> {
     private static final long PATIENCE = 10_000_000;
 
     private final Writer writer;
-    /** The second is for the other shards, once a slow one has filled the first. The monitor is notified of what they free. */
+    /** The second is for the other shards, once slow ones have filled the first. The monitor is notified of what they free. */
     private final Pool pool = new Pool(), spare = new Pool();
     private final Monitor room = new Monitor();
     /** These wait for a plain write. They are older than all in {@code waiting}. */
@@ -113,6 +113,7 @@ final class AsyncWriter extends Dispatcher<AsyncWriter.Put> {
         noteTrouble(out, "");
         boolean late = !behind.isEmpty() && now - behind.get(0).since > PATIENCE;
         heldUp = late ? new Unavailable("WAITING", "an earlier plain write to the shard has no outcome yet") : null;
+        writer.turns.slowShards = machine.slowShards();
         writer.turns.batchesTroubled = trouble() != null;
         return out.wakeAt;
     }

@@ -19,6 +19,8 @@ final class Turns {
     /** The sender of the asynchronous writes sets these: what has it look at the line again, and whether some of them are in trouble. */
     volatile Runnable wakeBatches = () -> { };
     volatile boolean batchesTroubled;
+    /** It also tells which shards it has found slow or stuck. */
+    volatile Set<Long> slowShards = Collections.emptySet();
     private final Transport transport;
     private final Monitor monitor;
     /** The monitor guards these. The second has the asynchronous writes that have no outcome, in order. */
@@ -87,17 +89,20 @@ final class Turns {
         }
     }
 
-    /** Whether most of the oldest asynchronous writes wait for one shard, and the ticket's write would not. */
+    /** Whether most of the oldest asynchronous writes wait for one shard, or for slow ones, and the ticket's write would not. */
     boolean avoidsSlowShard(Ticket ticket) {
         long shards = transport.shards;
         List<Long> changed = new ArrayList<>();
-        int count = 0;
+        Set<Long> foundSlow = slowShards;
+        int count = 0, waiting = 0;
         synchronized (monitor) {
             for (Iterator<Ticket> oldest = batched.iterator(); count < OLDEST && oldest.hasNext(); count++) {
-                changed.addAll(new HashSet<>(oldest.next().shards(shards)));
+                Set<Long> its = new HashSet<>(oldest.next().shards(shards));
+                changed.addAll(its);
+                waiting += Collections.disjoint(foundSlow, its) ? 0 : 1;
             }
         }
-        Set<Long> slow = new HashSet<>();
+        Set<Long> slow = 2 * waiting > count ? new HashSet<>(foundSlow) : new HashSet<>();
         for (Long shard : changed) {
             if (2 * Collections.frequency(changed, shard) > count) {
                 slow.add(shard);

@@ -29,6 +29,7 @@ final class Answers {
             Lane lane = flight.lanes.get(i);
             boolean first = i == 0 || lane != flight.lanes.get(i - 1);
             failed &= !first;
+            lane.late = machine.lateness.isLate(lane, flight.sentAt);
             if (answers[i] != null && take(flight, i, answers[i])) {
                 answered += flight.writes.get(i).weight();
                 if (first) {

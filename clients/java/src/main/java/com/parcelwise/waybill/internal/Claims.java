@@ -113,7 +113,7 @@ final class Claims {
     private List<Pending> unclaimed(List<Lane> lanes) {
         List<Pending> writes = new ArrayList<>();
         long room = machine.limit - machine.used;
-        if (room <= 0 || contact.inLastMoments()) {
+        if (room + machine.lateness.spare <= 0 || contact.inLastMoments()) {
             return writes;
         }
         for (Lane lane : lanes) {
@@ -121,7 +121,8 @@ final class Claims {
             if (ids == lane.writes.size() || ids == 0 && lane.busy || !machine.takesIds(lane)) {
                 continue;
             }
-            for (Pending write : lane.writes.subList(ids, (int) Math.min(ids + room, lane.writes.size()))) {
+            long most = Math.max(room + machine.lateness.spareFor(lane), 0);
+            for (Pending write : lane.writes.subList(ids, (int) Math.min(ids + most, lane.writes.size()))) {
                 if (write.record != lane.first().record || write.hasId() || write.isListed() || write.givenUp || !machine.lookback.isCleared(lane, write)
                         || machine.visitors.wouldCross(write)) {
                     break;
@@ -130,11 +131,14 @@ final class Claims {
             }
         }
         Collections.sort(writes, Pending.BY_NUMBER);
-        int count = 0;
-        for (; count < writes.size() && room > 0; count++) {
-            room -= writes.get(count).weight();
+        List<Pending> fitting = new ArrayList<>();
+        for (Pending write : writes) {
+            if (room + machine.lateness.spareFor(machine.lanes.get(write.home)) > 0) {
+                fitting.add(write);
+                room -= write.weight();
+            }
         }
-        return writes.subList(0, count);
+        return fitting;
     }
 
     /** A seq above the ids that the lanes' writes have had. Each may be looked up again, so no other write may get it. */

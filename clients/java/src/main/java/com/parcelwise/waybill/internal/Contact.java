@@ -43,7 +43,8 @@ final class Contact {
     /** A put waits for a greeting. */
     private boolean wanted;
     /** The first counts the greetings in a row that failed. */
-    private long missed, greetAt;
+    long missed;
+    private long greetAt;
 
     Contact(Machine machine) {
         this.machine = machine;

@@ -10,7 +10,7 @@ final class Lane {
 
     final long shard;
     final List<Pending> writes = new ArrayList<>();
-    boolean busy;
+    boolean busy, late;
     /** The first two count its calls in a row that settled nothing, with an answer and without. */
     long failures, silences, retryAt;
     /** Its ids may stay unanswered for long, so they do not count against the limit. */

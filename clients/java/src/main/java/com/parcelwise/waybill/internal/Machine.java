@@ -4,8 +4,10 @@ import com.parcelwise.waybill.internal.Call.Kind;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -33,6 +35,7 @@ public final class Machine {
     final Settling settling = new Settling(this);
     final Visitors visitors = new Visitors(this);
     private final Claims claims = new Claims(this);
+    final Lateness lateness = new Lateness(this);
     private final Sending sending = new Sending(this);
     private final Answers answers = new Answers(this);
 
@@ -139,7 +142,8 @@ public final class Machine {
         write.heard = recorded;
         write.isNew = true;
         Lane lane = lanes.get(shard);
-        boolean mayHaveId = contact.inTouch() && contact.writable && !contact.inLastMoments() && used - lateWeight() < limit && !contact.dead.contains(shard)
+        boolean hasRoom = used - lateWeight() < limit + lateness.spareFor(lanes.get(shard));
+        boolean mayHaveId = contact.inTouch() && contact.writable && !contact.inLastMoments() && hasRoom && !contact.dead.contains(shard)
                 && (lane == null || lane.first().record == own && lane.ids().size() == lane.writes.size() && takesIds(lane));
         enqueue(write);
         if (mayHaveId && !visitors.wouldCross(write)) {
@@ -198,9 +202,11 @@ public final class Machine {
         List<Lane> left = contact.inTouch() ? settleLanes() : new ArrayList<>();
         contact.greet();
         if (contact.inTouch()) {
+            lateness.note(left);
             List<Stream> owed = past.owed();
             claims.claim(left, owed);
             sending.send(left, !owed.isEmpty());
+            lateness.await(left);
         }
         noteTrouble();
 
@@ -210,6 +216,16 @@ public final class Machine {
             out.saves.add(new Queued(write));
         }
         return out;
+    }
+
+    /** Returns the shards whose writes are known to wait for the shard itself, and not for the network. */
+    public Set<Long> slowShards() {
+        Set<Long> slow = new HashSet<>();
+        if (contact.missed == 0) {
+            slow.addAll(contact.dead);
+            lanes.values().stream().filter(lane -> lane.stuck || lane.late || lane.isSlow()).forEach(lane -> slow.add(lane.shard));
+        }
+        return slow;
     }
 
     /**

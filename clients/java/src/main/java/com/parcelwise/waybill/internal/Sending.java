@@ -24,13 +24,14 @@ final class Sending {
 
     /** While writes are held, it only looks up and cancels. */
     void send(List<Lane> lanes, boolean held) {
-        List<Lane> sound = new ArrayList<>(), troubled = new ArrayList<>();
+        List<Lane> sound = new ArrayList<>(), late = new ArrayList<>(), troubled = new ArrayList<>();
         for (Lane lane : lanes) {
             if (!lane.busy && machine.due(lane.retryAt)) {
-                (lane.inTrouble() ? troubled : sound).add(lane);
+                (lane.inTrouble() ? troubled : lane.late ? late : sound).add(lane);
             }
         }
         Collections.sort(troubled, (a, b) -> Long.compare(a.retryAt, b.retryAt));
+        sendLanes(late, false, held);
         sendLanes(sound, false, held);
         sendLanes(troubled, true, held);
     }
@@ -43,6 +44,12 @@ final class Sending {
                 calls++;
                 room -= flight.call.kind == Kind.SEND && !apart ? Pending.weightOf(flight.writes) : 0;
             }
+        }
+        if (!apart && !lanes.isEmpty() && lanes.get(0).late) {
+            long lateCalls = machine.flights.values().stream().filter(flight -> !flight.apart && flight.lanes.stream().anyMatch(lane -> lane.late)).count();
+            calls = Math.max(calls, lateCalls + 1);
+        } else if (!apart) {
+            room += machine.lateness.spare;
         }
         for (int i = 0; i < lanes.size() && calls < MAX_BATCHES; i++) {
             Kind kind = nextCall(lanes.get(i));
