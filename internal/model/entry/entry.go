@@ -128,6 +128,9 @@ func ReadWrites(writes []byte) Reader {
 	return Reader{codec: codec.NewReader(writes)}
 }
 
+// StartWrites is ReadWrites for a Reader that is used again, and spares a copy of it.
+func (r *Reader) StartWrites(writes []byte) { r.codec.Reset(writes) }
+
 // Len returns the number of bytes not yet read.
 func (r *Reader) Len() int { return r.codec.Len() }
 

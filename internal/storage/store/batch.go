@@ -98,12 +98,15 @@ func (b *batch) add(slot slot, chunks []chunk) {
 	b.sort(chunks)
 	b.prefetchEncoders()
 
+	// These are filled field by field. A literal would be copied, in loads that must wait for its stores.
+	r, h := record{slot: slot}, head{point: point{slot: slot}}
 	b.byClient.each(func(number int, _ bool) {
 		w := b.read(chunks, number)
 		if !b.needsKeys() {
 			b.fetchUpcoming()
 		}
-		b.records.add(&record{slot, w.Client, w.Seq, w.Completion})
+		r.client, r.seq, r.Fingerprint, r.Answer = w.Client, w.Seq, w.Fingerprint, w.Answer
+		b.records.add(&r)
 	})
 	var erased bool
 	b.byKey.each(func(number int, last bool) {
@@ -115,11 +118,11 @@ func (b *batch) add(slot slot, chunks []chunk) {
 		}
 		b.gatherEvents(w, b.ownLender().firstOf(number))
 		if last {
-			b.addRow(&head{point: point{slot, w.Key}, value: b.latest.take()}, erased)
+			h.key, h.value = w.Key, b.latest.take()
+			b.addRow(&h, erased)
 			erased = false
 		}
 	})
-	b.mayPause()
 }
 
 func (b *batch) needsKeys() bool { return b.parts.rows || b.parts.file }
@@ -175,17 +178,18 @@ func (b *batch) sort(chunks []chunk) {
 	b.byClient.reset()
 	b.places = b.places[:0]
 	before := b.worked
+	var r entry.Reader
 	for i, chunk := range chunks {
 		if i+prefetchDistance < len(chunks) {
 			prefetch.Slice(chunks[i+prefetchDistance])
 		}
-		r := entry.ReadWrites(chunk)
-		for r.Len() > 0 {
+		for r.StartWrites(chunk); r.Len() > 0; {
 			number, at := len(b.places), placeOf(i, len(chunk)-r.Len())
 			w := b.roomFor(number)
 			if !r.Next(w) {
 				break
 			}
+			w.Head, w.Answer = chunk.withSlack(w.Head), chunk.withSlack(w.Answer)
 			b.places = append(b.places, at)
 			b.ownLender().countWrite(len(w.Events))
 			if len(w.Key) > 0 && b.needsKeys() {
@@ -256,7 +260,7 @@ func (b *batch) addRow(h *head, erased bool) {
 		b.sortEvents()
 	}
 	if b.parts.file && len(b.events) > 0 {
-		b.file.addEvents(h.point, b.events, b.lender)
+		b.file.addEvents(&h.point, b.events, b.lender)
 	}
 	if b.parts.rows {
 		b.addHead(h, cuts)

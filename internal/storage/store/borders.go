@@ -17,18 +17,18 @@ type borders struct {
 }
 
 // before reports whether the open segment, which has some weight and ends in a slot, must end before p.
-func (b *borders) before(p point, last slot, weight int) (ends bool) {
+func (b *borders) before(p *point, last slot, weight int) (ends bool) {
 	reached, passed := 0, b.passed
-	for ; len(b.cells) > 0 && b.cells[0].start.compare(p) <= 0; reached++ {
+	for ; len(b.cells) > 0 && b.cells[0].start.compare(*p) <= 0; reached++ {
 		b.inside, b.cells = b.cells[0], b.cells[1:]
 	}
-	for ; len(b.under) > 0 && b.under[0].start.compare(p) <= 0; b.passed++ {
+	for ; len(b.under) > 0 && b.under[0].start.compare(*p) <= 0; b.passed++ {
 		b.under = b.under[1:]
 	}
 	if reached == 0 && b.passed == passed && p.slot == last && weight < b.weight {
 		return false
 	}
-	within := b.inside != nil && b.inside.has(p)
+	within := b.inside != nil && b.inside.has(*p)
 	joinsCells := reached > 1 || reached == 1 && b.bound
 	tooWide := b.passed > passed && b.passed >= b.width && !(within && b.bound)
 	ends = weight == 0 || weight >= b.weight || joinsCells || tooWide || anyBetween(b.staged, last+1, p.slot-1)

@@ -124,6 +124,8 @@ func (b *batch) addTape(work *tapeWork, shards []uint32) {
 		}
 		b.add(slot, chunks)
 		b.ownLender().lend(shard)
+		// The next processor would not have the texts that the borrower reads.
+		b.mayPause()
 	}
 }
 

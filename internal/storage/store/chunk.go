@@ -2,12 +2,22 @@ package store
 
 import (
 	"iter"
+	"unsafe"
 
 	"github.com/parcelwise/waybill/internal/model/entry"
 )
 
 // A chunk holds whole encoded writes of one shard, in the order of their application.
 type chunk []byte
+
+// withSlack gives a part of the chunk the capacity that follows it, which spares the encoder a copy (compact.Slack). Nobody may append to it,
+// or be writing to the chunk's spare capacity.
+func (c chunk) withSlack(part []byte) []byte {
+	if len(part) == 0 {
+		return part
+	}
+	return c[uintptr(unsafe.Pointer(&part[0]))-uintptr(unsafe.Pointer(&c[0])):][:len(part)]
+}
 
 // A place is the number of a chunk or block, and an offset in it.
 type place uint64

@@ -142,15 +142,17 @@ func (w *runWriter) moveTo(record point) {
 		w.endFile()
 	}
 	w.key = append(w.key[:0], record.key...)
-	w.beginRecord(point{record.slot, w.key})
+	w.beginRecord(record.slot, w.key)
 }
 
 // addEvents writes all of a record's events for a checkpoint. They are in order of field and position, and are copied only once.
-func (w *runWriter) addEvents(record point, events []event, l *lender) {
-	w.beginRecord(record)
+func (w *runWriter) addEvents(record *point, events []event, l *lender) {
+	w.beginRecord(record.slot, record.key)
 	w.taken.items += len(events)
 	for len(events) > 0 {
-		s, size := stretch{field: events[0].field, first: events[0].position, count: 1}, events[0].size()
+		var s stretch
+		s.field, s.first, s.count = events[0].field, events[0].position, 1
+		size := events[0].size()
 		for ; s.count < uint64(len(events)) && size < w.store.sizes.pack; s.count++ {
 			next := &events[s.count]
 			if next.position != s.first+s.count || !bytes.Equal(next.field, s.field) {
@@ -169,7 +171,7 @@ func (w *runWriter) addEvents(record point, events []event, l *lender) {
 			}
 		}
 		if events = events[s.count:]; sampled {
-			w.taken.nameSamples(record, &s, size)
+			w.taken.nameSamples(*record, &s, size)
 		}
 	}
 }

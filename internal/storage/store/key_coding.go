@@ -34,6 +34,12 @@ func appendKey(buf, last, key []byte) []byte {
 	repeated := codec.CommonPrefix(last, key)
 	rest := key[repeated:]
 	buf = codec.AppendUint(buf, repeated)
+	if 0 < len(rest) && len(rest) <= wordSize && len(key) >= wordSize {
+		if pairs, ok := packDecimal(binary.BigEndian.Uint64(key[len(key)-wordSize:]), len(rest)); ok {
+			buf = append(buf, byte(len(rest)<<alphabetBits|upperDigits))
+			return binary.BigEndian.AppendUint32(buf, pairs)[:len(buf)+(len(rest)+1)/2]
+		}
+	}
 	sizeAt := len(buf)
 	buf = codec.AppendUint(buf, len(rest)<<alphabetBits)
 	start, within := len(buf), byte(0xff)
@@ -47,6 +53,16 @@ func appendKey(buf, last, key []byte) []byte {
 	}
 	buf[sizeAt] |= min(within>>4, upperDigits)
 	return buf
+}
+
+// packDecimal codes the last few bytes of a word all at once, if they are decimal digits. The pairs begin the result.
+func packDecimal(word uint64, count int) (pairs uint32, ok bool) {
+	const ones = 0x0101010101010101
+	word = (word ^ '0'*ones) << (8 * (wordSize - count) & 63)
+	ok = (word|(word+6*ones))&(0xf0*ones) == 0
+	word = (word | word>>4) & 0x00ff00ff00ff00ff
+	word = (word | word>>8) & 0x0000ffff0000ffff
+	return uint32(word | word>>16), ok
 }
 
 // readKey changes the last key into the next.

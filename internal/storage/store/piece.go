@@ -129,7 +129,7 @@ func (b *batch) addPiece(p *piece) {
 		case partRows:
 			b.rows.addFrame(p.slot, f.items)
 		default:
-			writes = append(writes, f.items)
+			writes = append(writes, slices.Clip(f.items))
 		}
 	}
 	if len(writes) > 0 {

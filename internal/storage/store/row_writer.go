@@ -60,7 +60,7 @@ func (w *rowWriter) addCodedHead(record *point, value *compact.CodedHead) {
 // beginRow packs the key of a head whose value has some plain bytes, and counts both.
 func (w *rowWriter) beginRow(record *point, value int, deadline uint64) {
 	w.endRow()
-	if w.borders != nil && w.borders.before(*record, w.slot, w.weight()) {
+	if w.borders != nil && w.borders.before(record, w.slot, w.weight()) {
 		w.endSegment()
 	}
 	p := &w.heads
@@ -76,7 +76,7 @@ func (w *rowWriter) beginRow(record *point, value int, deadline uint64) {
 	w.hash = record.hash()
 	p.table().Note(w.hash)
 	p.addKey(record.key)
-	w.events.beginRecord(point{record.slot, p.key})
+	w.events.beginRecord(record.slot, p.key)
 	size := sizeOfBytes(len(p.key)) + sizeOfBytes(value)
 	w.count(sample{slot: record.slot}, size)
 	p.filled, w.items, w.mainSize = p.filled+size, w.items+1, w.mainSize+size

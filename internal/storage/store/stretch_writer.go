@@ -50,13 +50,13 @@ func (w *stretchWriter) joinPointersInto(files eventFiles) {
 }
 
 // beginRecord must follow endStretch.
-func (w *stretchWriter) beginRecord(record point) {
+func (w *stretchWriter) beginRecord(slot slot, key []byte) {
 	// A pack ends between records if it can, so that a short history takes one read.
 	size, sizes := w.filled, w.store.sizes
-	if record.slot != w.record.slot || size >= sizes.widePack || size >= sizes.pack && w.packRecords >= recordsPerPack {
+	if slot != w.record.slot || size >= sizes.widePack || size >= sizes.pack && w.packRecords >= recordsPerPack {
 		w.endEventsPack()
 	}
-	w.record, w.holds = record, w.headsCarry
+	w.record.slot, w.record.key, w.holds = slot, key, w.headsCarry
 	w.packRecords++
 }
 

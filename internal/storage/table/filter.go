@@ -14,7 +14,7 @@ import (
 // the least that its rate of false alarms allows, where a Bloom filter takes half more.
 // The library's hashing is thus part of the disk format, and TestFileKeepsItsFormat guards it.
 //
-// To build one takes 65 ns a key, with no pause. So a large filter may be in slices, which share the hashes out evenly.
+// To build one takes 45 to 65 ns a key, with no pause. So a large filter may be in slices, which share the hashes out evenly.
 //
 //	filter   slice ...
 //	slice    seed, length of a segment, count of segments, width (8 bytes each); fingerprints
@@ -25,8 +25,8 @@ type filter struct {
 	memory *memory
 }
 
-// sliceKeys take a few milliseconds. A slice of this size needs a twentieth more room for each than one of a million.
-const sliceKeys = 64 << 10
+// sliceKeys take a millisecond, and are built within a core's own cache. A slice of this size needs a tenth more room for each than one of a million.
+const sliceKeys = 24 << 10
 
 func sliceOf(hash uint64, count int) int { return int(uint64(uint32(hash)) * uint64(count) >> 32) }
 

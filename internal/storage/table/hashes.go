@@ -35,11 +35,15 @@ func (h *hashes) appendSlice(list []uint64, slice, slices int) []uint64 {
 	first, last := slice<<bucketBits/slices, ((slice+1)<<bucketBits-1)/slices
 	for _, bucket := range h.buckets[first : last+1] {
 		for _, block := range bucket {
+			// Each hash is written, and only those of the slice are kept. A branch would often be guessed wrong.
+			end := len(list)
+			list = append(list, block...)
 			for _, hash := range block {
-				if sliceOf(hash, slices) == slice {
-					list = append(list, hash)
+				if list[end] = hash; sliceOf(hash, slices) == slice {
+					end++
 				}
 			}
+			list = list[:end]
 		}
 	}
 	return list
