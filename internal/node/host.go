@@ -27,7 +27,9 @@ type host struct {
 	loads   chan func()
 	working sync.WaitGroup
 	workers *workers
-	cold    coldSpells
+	// lastTurn is the last that the workers have been run for.
+	lastTurn time.Duration
+	cold     coldSpells
 
 	outgoing []outgoing
 	// senders are the workers' goroutines again, with their own memory of how long a run takes.
@@ -140,7 +142,17 @@ func (h *host) do(work func() error, done func()) {
 	h.node.inbox.addDone(done)
 }
 
-// Parallel calls for help once a round would not end before the next is due.
+// Parallel calls for help once a round would not end before the next is due. While there are turns it calls sooner, as few
+// rounds are then long, and a write waits for three of those. A turn is then like the last turn, and other rounds like no other.
 func (h *host) Parallel(n int, work func(i int)) {
-	h.workers.run(n, max(h.node.pacer.Pacing().Round, pace.MinRound), work)
+	switch turn, lap := h.node.core.Turn(); {
+	case lap == 0:
+		h.workers.run(n, max(h.node.pacer.Pacing().Round, pace.MinRound), work)
+	case turn != h.lastTurn:
+		h.lastTurn = turn
+		h.workers.run(n, pace.MinRound/2, work)
+	default:
+		fresh := workers{jobs: h.workers.jobs}
+		fresh.run(n, pace.MinRound/2, work)
+	}
 }

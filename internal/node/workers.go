@@ -49,8 +49,9 @@ func (w *workers) run(n int, share time.Duration, work func(i int)) {
 	for {
 		before := called
 		for ; called < min(int(expected/share), items.left()-1, cap(w.jobs)); called++ {
+			items.called.Add(1)
 			select {
-			case w.jobs <- items.doAll:
+			case w.jobs <- items.help:
 			default:
 			}
 		}
@@ -73,7 +74,9 @@ type items struct {
 	count       int
 	work        func(i int)
 	next, spent atomic.Int64
-	unfinished  sync.WaitGroup
+	// called counts the workers.
+	called     atomic.Int64
+	unfinished sync.WaitGroup
 }
 
 func (it *items) left() int { return max(it.count-int(it.next.Load()), 0) }
@@ -96,7 +99,11 @@ func (it *items) doNext() bool {
 	return true
 }
 
-func (it *items) doAll() {
+func (it *items) help() {
+	if it.called.Load() > 1 {
+		// The other workers would wait behind this one. After a yield, each is in the queue that all processors look at.
+		runtime.Gosched()
+	}
 	for it.doNext() {
 	}
 }

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"sync"
 	"testing"
 	"time"
 
@@ -48,4 +49,17 @@ func TestEachItemIsDoneOnce(t *testing.T) {
 	for _, count := range times {
 		require.Equal(t, 1000, count)
 	}
+}
+
+func TestAllWorkersThatAreCalledTogetherCome(t *testing.T) {
+	const items = 4
+	c := newWorkers(items - 1)
+	defer c.close()
+	c.last = time.Hour
+	var meeting sync.WaitGroup
+	meeting.Add(items)
+	c.run(items, time.Millisecond, func(int) {
+		meeting.Done()
+		meeting.Wait()
+	})
 }
