@@ -34,7 +34,9 @@ const (
 	// each of them is that of a node of the cluster.
 	AddressesHeader = "Waybill-Addresses"
 	ListedHeader    = "Waybill-Listed"
-	// UnrelatedHeader is in an answer if the request's LineageHeader is that of another cluster, which this one has not replaced by a restore.
+	// KnownHeader has the id of the client's cluster. If the client has followed a restore, its first cluster's id and a plus sign come before that.
+	KnownHeader = "Waybill-Known"
+	// UnrelatedHeader is in an answer if the request's LineageHeader or KnownHeader shows that this cluster is no real restore of the client's.
 	UnrelatedHeader = "Waybill-Unrelated"
 	// HintsHeader asks for notices that hold nothing but a Hint, one for each change of owner that the node hears of.
 	HintsHeader = "Waybill-Hints"

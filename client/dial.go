@@ -39,7 +39,7 @@ func dialTCP(ctx context.Context, addr string) (net.Conn, error) {
 // Dial implements [session.Host]. The goroutine that dials goes on to read.
 func (d *driver) Dial(dial *session.Dial) (cancel func()) {
 	ctx, cancel := context.WithCancel(context.Background())
-	dial.Compared = d.toCanvass(dial.Addr)
+	dial.Compared, dial.Known = d.toCanvass(dial.Addr), d.session.Cluster()
 	d.goroutines.Go(func() {
 		began := time.Now()
 		c, err := d.dialer.connect(ctx, dial, func() {
@@ -153,6 +153,9 @@ func (c *conn) upgrade(token string, dial *session.Dial) error {
 	}
 	if dial.Named != "" {
 		request += api.LineageHeader + ": " + dial.Named + "\r\n"
+	}
+	if dial.Known != "" {
+		request += api.KnownHeader + ": " + dial.Known + "\r\n"
 	}
 	if len(dial.Compared) > 0 {
 		request += api.AddressesHeader + ": " + strings.Join(dial.Compared, ",") + "\r\n"

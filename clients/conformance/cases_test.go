@@ -74,6 +74,7 @@ var ruleCases = []testCase{
 	{"unrelated-cluster", time.Minute, unrelatedCluster},
 	{"named-cluster", time.Minute, namedCluster},
 	{"rehearsed-cluster", time.Minute, rehearsedCluster},
+	{"restored-stranger", time.Minute, restoredStranger},
 	{"outbox-remembers-its-cluster", time.Minute, outboxRemembersItsCluster},
 	{"restored-cluster-loses-an-address", time.Minute, restoredClusterLosesAnAddress},
 	{"garbled-on-the-way", time.Hour, garbledOnTheWay},
@@ -127,7 +128,9 @@ var ruleCases = []testCase{
 var nodesOf = map[string]int{"outbox-dead-shard": 5, "calls-to-a-dead-shard": 5, "mixed-calls-to-a-dead-shard": 5}
 
 // needNewNodes has the cases that nodes of 1.3.0 can't pass.
-var needNewNodes = []string{"stranger-at-a-nodes-address", "old-machines", "unrelated-cluster", "named-cluster", "rehearsed-cluster", "outbox-remembers-its-cluster"}
+var needNewNodes = []string{
+	"stranger-at-a-nodes-address", "old-machines", "unrelated-cluster", "named-cluster", "rehearsed-cluster", "restored-stranger", "outbox-remembers-its-cluster",
+}
 
 func runCases(t *testing.T, language, driver string) {
 	all := slices.Concat(cases, ruleCases, claimCases, scopeCases, staleCases, listCases, partCases)

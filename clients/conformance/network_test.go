@@ -186,7 +186,7 @@ func (n *network) send(ctx context.Context, url, authorization string, body []by
 	}
 	request.Header.Set("Authorization", authorization)
 	given, _ := ctx.Value(passedOn{}).(http.Header)
-	for _, name := range []string{"Content-Type", api.ClusterHeader, api.LineageHeader, api.AddressesHeader, api.RequestHeader} {
+	for _, name := range []string{"Content-Type", api.ClusterHeader, api.LineageHeader, api.KnownHeader, api.AddressesHeader, api.RequestHeader} {
 		if value := given.Get(name); value != "" {
 			request.Header.Set(name, value)
 		}

@@ -1,7 +1,10 @@
 package conformance
 
 import (
+	"context"
 	"net/http"
+	"os/exec"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -15,14 +18,26 @@ import (
 // giveAllAddressesTo breaks the device's connections, and counts the requests that then reach the node.
 func (r *rig) giveAllAddressesTo(node *devcluster.Node) *atomic.Int64 {
 	proxy, requests := proxyTo(r.t, node), new(atomic.Int64)
+	given, cancel := context.WithCancel(r.t.Context())
+	var serving sync.RWMutex
 	r.network.change(func() {
 		r.network.meddle = func(w http.ResponseWriter, request *http.Request) bool {
 			requests.Add(1)
-			proxy.ServeHTTP(w, request)
+			serving.RLock()
+			defer serving.RUnlock()
+			proxy.ServeHTTP(w, request.WithContext(given))
 			return true
 		}
 	})
 	r.network.setOnline(true)
+	if r.endGivenStreams != nil {
+		r.endGivenStreams()
+	}
+	r.endGivenStreams = func() {
+		cancel()
+		serving.Lock()
+		defer serving.Unlock()
+	}
 	return requests
 }
 
@@ -71,6 +86,37 @@ func rehearsedCluster(t *testing.T, r *rig) {
 	requireApplied(t, d.write(parcel, collect("first")...), collected(1)...)
 	got := r.keepsAway(rehearsal, func() func() reply { return d.begin("get", object{"key": parcel}) })
 	require.Equal(t, "4000", got.Counters["cents"])
+}
+
+// restoredStranger has a running device follow two restores that don't know of each other. It must not go on to the restore of an unrelated cluster.
+func restoredStranger(t *testing.T, r *rig) {
+	d, stranger, archive := r.start(nil), startOtherCluster(t), t.TempDir()
+	requireApplied(t, d.write(parcel, collect("first")...), collected(1)...)
+	d.kill()
+	for _, command := range [][]string{
+		{"backup", "--to", archive, "--addr", startOtherCluster(t).Listen},
+		{"restore", "--from", archive, "--beside-old", "--addr", stranger.Listen},
+	} {
+		output, err := exec.Command(binary, command...).CombinedOutput()
+		require.NoError(t, err, "%s", output)
+	}
+	var restored *devcluster.Node
+	for i := range 2 {
+		restored = startOtherCluster(t)
+		r.restoreInto(restored)
+		// This device has never seen a map that lists its addresses. If it had, Go's would also wait for the restored node's own to move.
+		if r.giveAllAddressesTo(restored); i == 0 {
+			d = r.start(object{"cluster": r.clusterOf(r.cluster.Nodes()[0])})
+		}
+		require.Equal(t, "4000", d.do("get", object{"key": parcel}).Counters["cents"])
+		requireApplied(t, d.write(parcel, collect("moved")...), collected(2)...)
+	}
+
+	requests := r.giveAllAddressesTo(stranger)
+	read := d.begin("get", object{"key": parcel})
+	require.Eventually(t, func() bool { return requests.Load() >= 9 }, patience/2, 10*time.Millisecond)
+	r.giveAllAddressesTo(restored)
+	require.Equal(t, "8000", read().Counters["cents"])
 }
 
 // outboxRemembersItsCluster opens a file at a stranger's addresses, then at those of two restores that don't know of each other,

@@ -40,6 +40,8 @@ type rig struct {
 	language string
 	// prefix and environment are for the next lives of the program.
 	prefix, environment string
+	// endGivenStreams returns once nothing is open to the last node that was given all addresses.
+	endGivenStreams func()
 }
 
 // newRig keeps outcomes for an hour, or only for the window if the case's name says that they are forgotten.

@@ -26,22 +26,26 @@ A cluster that was restored with `--rehearsal` says it too. It lists its own id 
 
 An outbox forgot its cluster at each restart, and was then [a new client](new-client-meets-a-stranger.md). Its file now has the cluster's id, where older libraries pass it over. A file without one takes the first cluster that it reaches, as before.
 
+A lineage with a recovery left every restored cluster in doubt, since it might be that of another restore of the same backup. So clients now send their first and their present cluster in the header `Waybill-Known`,
+and a node that has replaced neither says `Waybill-Unrelated`. That adds about 50 bytes to each request over HTTP.
+
 | Weighed | Why not |
 |---|---|
 | Save the lineage that the outbox was last served under | Nodes refuse a client that names a recovery which they lack. If the operator gave that recovery up, no restart would free the device. |
 | Save only the present cluster | An outbox that had followed one restore would never follow a second restore of the same backup. So the file keeps the first cluster too, and nodes are asked about that. |
-| A cluster follows only listed predecessors, also if the client's lineage has a recovery | Running clients would not follow a second restore of the same backup. |
+| Take any lineage that is not a listed predecessor's for a stranger's | Running clients would not follow a second restore of the same backup. |
 
 **Its cost.** After an import into a new cluster, or with a development cluster that is founded anew, a running client must be restarted, and an outbox must be given the new id.
-An outbox whose first contact was with a stranger keeps to that one until it is told otherwise. An outbox that began on a restore which was then given up for another restore of the same backup must be told too, unless the two were backed up to one place.
+An outbox whose first contact was with a stranger keeps to that one until it is told otherwise. A client that began on a restore which was then given up for another restore of the same backup must be restarted, and an outbox told, unless the two were backed up to one place.
 
 **Left.** A client still follows most of its addresses, while its own cluster is silent, to one of these:
 
 - A restore of its cluster that was a rehearsal, but was not declared as one, or was made in format 8 or runs on nodes of 1.4.0. A detached copy of a restored cluster is such a one too.
-- Any restored cluster, if the client is running and its own cluster has had a restore or a recovery. That may be a second restore of the same backup. A fix to try is that nodes tell their first ancestor, and clients name it.
+- Any restored cluster whose nodes are of 1.4.0, if the client is running and its own cluster has had a restore or a recovery.
+- The first cluster of an outbox that has followed a restore and was then restarted, unless that cluster is retired. An operator may have given the restore up.
 - A cluster that was restored twice in format 8, and so does not know its ancestors, or any cluster of 1.3.0.
 
 A client of plain HTTP is safe only if it sends `Waybill-Cluster`.
 
-**Test.** `TestAClientKeepsToItsClusterWhileOneOfItsAddressesLeadsThere` and `TestAClientFollowsARestoredClusterThatLosesAnAddressMeanwhile` in `client`, and the cases `another-cluster`, `restored-cluster-loses-an-address`, `unrelated-cluster`, `rehearsed-cluster`
-and `outbox-remembers-its-cluster` of `clients/conformance`. `test/known/clients-leave-a-cluster-that-answers` shows the second case that is left.
+**Test.** `TestAClientKeepsToItsClusterWhileOneOfItsAddressesLeadsThere` and `TestAClientFollowsARestoredClusterThatLosesAnAddressMeanwhile` in `client`, and the cases `another-cluster`, `restored-cluster-loses-an-address`, `unrelated-cluster`, `rehearsed-cluster`, `restored-stranger`
+and `outbox-remembers-its-cluster` of `clients/conformance`. `test/known/clients-leave-a-cluster-that-answers` shows the first case that is left.

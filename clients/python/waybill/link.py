@@ -106,7 +106,7 @@ class Link:
             with self._lock:
                 self._cluster = self._cluster or cluster
                 self._is_new = not self._cluster
-        names = {"Waybill-Cluster": meant or self._cluster, "Waybill-Lineage": (named := self._lineage)}
+        names = {"Waybill-Cluster": meant or self._cluster, "Waybill-Lineage": (named := self._lineage), "Waybill-Known": self.to_remember()}
         if canvasses := self._is_new and own is not None:
             names["Waybill-Addresses"] = ",".join(_ascii(self._nodes[i].netloc) for i in self._canvass.addresses)
         node, began, large, reusable = self._nodes[visit % len(self._nodes)], uptime(), len(data) > _LARGE, False

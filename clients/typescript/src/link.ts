@@ -116,13 +116,14 @@ export class Link {
       this.#canvass = this.#cluster ? undefined : this.#canvass;
     }
     const canvass = probe && this.#canvass;
-    const [tag, named, meant] = [randomUUID(), this.#lineage, probe?.meant || this.#cluster];
+    const [tag, named, meant, known] = [randomUUID(), this.#lineage, probe?.meant || this.#cluster, this.toRemember()];
     const headers = {
       "Waybill-Request": tag,
       ...(this.#singleUse && !probe && { Connection: "close" }),
       ...(data && { "Content-Type": "application/json", "Content-Length": data.length }),
       ...(token && { Authorization: `Bearer ${token}` }),
       ...(meant && { "Waybill-Cluster": meant }),
+      ...(known && { "Waybill-Known": known }),
       ...(named && { "Waybill-Lineage": named }),
       ...(canvass && { "Waybill-Addresses": canvass.addresses.map((i) => this.#nodes[i].host).join() }),
     };

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/base/cluster"
 )
 
 // A request's headers may say which nodes it is meant for. They are headers and not fields, as older nodes
@@ -24,7 +25,14 @@ func (s *Server) behindClient(r *http.Request) *api.Response {
 
 // isStranger reports whether a request comes from the client of an unrelated cluster, which should not take this one for a restored one.
 func (s *Server) isStranger(r *http.Request) bool {
-	return s.unrelated != nil && s.unrelated(r.Header.Get(api.LineageHeader))
+	if s.unrelated == nil {
+		return false
+	}
+	// A lineage with a recovery leaves a restored cluster in doubt, as it may be that of another restore of the same backup.
+	// A client that has followed such a restore still knows the cluster that was backed up.
+	isUnrelated := func(id string) bool { return id == "" || s.unrelated(cluster.FirstLineage(id).String()) }
+	first, restored, _ := strings.Cut(r.Header.Get(api.KnownHeader), "+")
+	return s.unrelated(r.Header.Get(api.LineageHeader)) || first != "" && isUnrelated(first) && isUnrelated(restored)
 }
 
 // listsAddresses reports whether a request gives its client's addresses, and each of them is that of a node in the map.

@@ -1,6 +1,7 @@
 package com.parcelwise.waybill;
 
 import com.parcelwise.waybill.internal.KeyHash;
+import java.util.regex.Pattern;
 
 /**
  * How a client is told its cluster, and how an outbox remembers that.
@@ -9,10 +10,12 @@ import com.parcelwise.waybill.internal.KeyHash;
  * Nodes are asked whether they have replaced the first, since a second restore of one backup may not know of the other.
  */
 final class Clusters {
+    private static final Pattern ID = Pattern.compile("[A-Za-z0-9_-]{1,64}");
+
     private Clusters() {}
 
     static boolean isId(String cluster) {
-        return cluster.matches("[A-Za-z0-9_-]{1,64}");
+        return ID.matcher(cluster).matches();
     }
 
     /** It leaves out a name that is no id, as a gateway might tell one that would damage a file. */

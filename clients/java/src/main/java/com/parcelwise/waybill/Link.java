@@ -119,7 +119,8 @@ final class Link {
             adopt(cluster.isEmpty() ? pending.cluster(nodes.get(addressOf(visit)), token, deadline) : cluster);
         }
         String namedLineage = lineage.get();
-        String names = Connection.header("Waybill-Cluster", cluster) + Connection.header("Waybill-Lineage", namedLineage);
+        String names = Connection.header("Waybill-Cluster", cluster) + Connection.header("Waybill-Lineage", namedLineage)
+                + Connection.header("Waybill-Known", toRemember());
         long began = Moment.uptime(), patience = SILENCE + wait + (slow ? data.length / SLOWEST : 0);
         boolean large = data.length > Connection.PIECE, reusable = false;
         String tag = Writer.newTag();
