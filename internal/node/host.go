@@ -8,6 +8,7 @@ import (
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/base/cores"
+	"github.com/parcelwise/waybill/internal/base/sleep"
 	"github.com/parcelwise/waybill/internal/engine/core"
 	"github.com/parcelwise/waybill/internal/transport/pace"
 )
@@ -23,6 +24,8 @@ type host struct {
 	syncWanted chan struct{}
 	synced     atomic.Uint64
 	disk       pace.Disk
+	// awaitsSync is set while the end of a sync should cut short the rounds' sleep.
+	awaitsSync atomic.Pointer[sleep.Alarm]
 
 	loads   chan func()
 	working sync.WaitGroup
@@ -107,6 +110,9 @@ func (h *host) runSyncs() {
 		}
 		h.synced.Store(synced)
 		n.inbox.add(func(in *core.Input) { in.Synced = synced })
+		if alarm := h.awaitsSync.Load(); alarm != nil {
+			alarm.Wake()
+		}
 		h.disk.Wrote(n.mono(), synced)
 		h.disk.Synced(n.mono(), time.Since(began), n.pacer.Pacing())
 		n.timings.syncs.Observe(time.Since(began).Seconds())

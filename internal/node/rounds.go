@@ -46,6 +46,7 @@ func (n *Node) runRounds() {
 	defer alarm.Close()
 	var in core.Input
 	var took, noteAliveAt time.Duration
+	var hurried bool
 	timer, count := time.NewTimer(0), cores.Count()
 	for {
 		select {
@@ -101,12 +102,23 @@ func (n *Node) runRounds() {
 		}
 		if lap > 0 {
 			// A write now waits for several of these sleeps in a row, and clients time their packets by the turn.
-			alarm.Sleep(min(earliest, lastTurn+lap) - n.mono())
+			hurried = n.sleepInLap(alarm, min(earliest, lastTurn+lap), !hurried)
 		} else {
 			time.Sleep(earliest - n.mono())
 		}
 		timer.Reset(n.core.NextRound() - n.mono())
 	}
+}
+
+// sleepInLap reports whether the end of a sync has cut the sleep short, so that its acknowledgements can leave at once.
+// That may not happen twice in a row, or a node that syncs in every round would have no pace.
+func (n *Node) sleepInLap(alarm *sleep.Alarm, until time.Duration, mayHurry bool) (hurried bool) {
+	if mayHurry {
+		n.host.awaitsSync.Store(alarm)
+		defer n.host.awaitsSync.Store(nil)
+	}
+	alarm.Sleep(until - n.mono())
+	return n.mono() < until
 }
 
 // roundsAreLate reports whether a busy node's last two rounds have taken twice as long as its pace asks.

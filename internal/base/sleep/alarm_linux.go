@@ -49,5 +49,8 @@ func (a *Alarm) Sleep(d time.Duration) {
 	})
 }
 
+// Wake ends the sleep that is under way, if there is one. Any goroutine may call it, even after Close.
+func (a *Alarm) Wake() { _ = a.file.SetReadDeadline(time.Unix(1, 0)) }
+
 // Close must not be called during a sleep.
 func (a *Alarm) Close() error { return a.file.Close() }

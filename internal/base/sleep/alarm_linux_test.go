@@ -35,3 +35,23 @@ func TestASleepSetsTheKernelsTimer(t *testing.T) {
 		}, time.Minute, time.Millisecond)
 	}))
 }
+
+func TestWakeEndsOnlyTheSleepUnderWay(t *testing.T) {
+	a, ended := newAlarm(t), make(chan struct{})
+	go func() {
+		a.Sleep(time.Hour)
+		close(ended)
+	}()
+	for woken := false; !woken; {
+		a.Wake()
+		select {
+		case <-ended:
+			woken = true
+		case <-time.After(time.Millisecond):
+		}
+	}
+	a.Wake()
+	began := time.Now()
+	a.Sleep(5 * time.Millisecond)
+	require.GreaterOrEqual(t, time.Since(began), 5*time.Millisecond)
+}
