@@ -2,13 +2,13 @@
 
 At 330,000 writes a second the rounds took 12 of a write's 31 µs. A profile of a node in a backlog had only 9 for the same code, as its rounds were longer.
 But a write waits for six rounds, so they can't all be long. **A busy node now gives all its owners their calls in the same round, once in a lap, and the other rounds are short or empty. That saved 4.4 µs.**
-It cost 7 ms of the p99. Three changes to how the rounds sleep and get help were made to win that back.
+With a lap of 12 ms it cost 7 ms of the p99. The lap is now 9 ms again, and three changes to how the rounds sleep and get help shorten the waits further.
 
 ## The design
 
 Shards used to take [eight turns in a lap](write-cost.md#turns), so each round had some calls, some appends and some acknowledgements for each lane.
-A lane then decided about 25 writes in a run, and began each run with its code and its tables cold. With one turn it decides about 170, and its followers log them in one run too.
-A node syncs three times in a lap and not eight, and the answers to one packet come together. The lap went from 9 ms to 12, and those 3 ms are taken from the clients' packets.
+A lane then decided about 25 writes in a run, and began each run with its code and its tables cold. With one turn it decides about 130, and its followers log them in one run too.
+A node syncs three times in a lap and not six, and the answers to one packet come together.
 
 A forwarded call used to wait for a turn at the node that forwarded it, and went straight to the owner, where it mostly got an entry of its own. It now waits at the owner.
 A node holds its own clients' calls only for shards that it owned at their last flush. If a shard moves while one of its calls waits, later calls wait behind that one.
@@ -35,7 +35,19 @@ The engine's benchmark tells the parts apart. We gave it format 9, forwarded cal
 
 So at the same lap, one turn is about 1.4 µs cheaper than eight, though it makes as many entries. We had expected fewer entries and syncs to be the whole gain, and had guessed 1.5 µs in all.
 
-A millisecond of the lap is worth about 0.2 µs. By arithmetic, so is a millisecond in which packets gather. We have no sweep of that split at full size, as the host was crowded when we tried.
+## How long a lap
+
+By the benchmark a millisecond of the lap is worth about 0.2 µs, and by arithmetic so is one in which packets gather. So we first gave the lap 12 of the 27 ms. **That was wrong**, since a longer lap also makes each stage of the burst longer.
+These runs took 16 s each at 420,000 a second, with [clients that send for the turn](sending-for-the-turn.md) and the alarm that is described below. The host drifted by about 1 µs between them.
+
+| The lap, and the packets' share, ms | µs a write | p50, ms | The p99 of ordinary seconds |
+|---|--:|--:|--:|
+| 12 and 15 | 22.8 | 30.8 | 54 to 58 |
+| 12 and 10 | 23.6 | 31.4 | 47 to 50 |
+| 9 and 13 | 23.5 | 29.5 | 41 to 43 |
+| **9 and 18** | 22.3 | 28.9 | 46 to 48 |
+
+The second and third began with a backlog, which is in their first two columns.
 
 ## Sleeping on time
 
@@ -98,7 +110,7 @@ Two turns in a lap, and turns at the same moment on all nodes, were built but ne
 
 ## What it costs, and how it was checked
 
-A turn is a burst of about 1,400 calls, and of 280 KB for each peer. Each hop of a follow-up, or of a write with parts, waits for 6 ms on average where it waited for 4.5. We did not time those.
+At 330,000 a second a turn is a burst of about 1,100 calls, and of some 200 KB for each peer. We did not time follow-ups, writes with parts, hot keys or TLS.
 A node with under 400 calls in a lap has no turns, and neither has an overloaded one.
 
 The simulator's loads are too small for turns. We ran 1,000 of its seeds, and some of its other families, with that threshold at 0 and a lap that changed between 0 and 15 ms.
@@ -106,5 +118,5 @@ A drill of a kill and two pauses ran with a threshold of 10. Both passed.
 
 ## What stands in the way
 
-In the benchmark the rounds now take about 7.8 µs, of which replication's own code and its prefetching are about a third. No part of that takes over 0.2 µs but the prefetching.
+In the benchmark the rounds take about 7.8 µs with a lap of 12 ms, of which replication's own code and its prefetching are about a third. No part of that takes over 0.2 µs but the prefetching.
 A longer lap is the only lever that we know, and the p99 has no room for one.

@@ -37,7 +37,7 @@ func BenchmarkRounds(b *testing.B) {
 	}{
 		{"one-machine", 2000, 400, false, 0},
 		{"peak", 2000, 1000, false, 0},
-		{"peak-in-turns", 2000, 1000, false, 12 * time.Millisecond},
+		{"peak-in-turns", 2000, 1000, false, 9 * time.Millisecond},
 		{"fleet", 50, 24, true, 0},
 	} {
 		b.Run(shape.name, func(b *testing.B) {
