@@ -50,7 +50,9 @@ func (s *Store) checkpoint(frozen *tape, c state.Checkpoint, summaries map[uint3
 	shards, b := frozen.shards(), s.newBatch()
 	if c.Formats.Uses(cluster.Format9) {
 		b.origin, b.parts.file = s.lastNumber.Add(1), true
-		b.rows.events.headsCarry = true
+		if b.rows.events.headsCarry = true; s.simulation == nil {
+			b.rows.heads.options.Rest, b.records.options.Rest = plan.restIfEarly, plan.restIfEarly
+		}
 		b.rows.events.joinPointersInto(b.view.files)
 		if b.file = s.newRunWriter(b.origin, b.origin, 0); c.Borrow != nil {
 			b.lender = s.newLender(b.file, c.Borrow)

@@ -43,6 +43,7 @@
 // Apply only copies an entry to the tape (tape.go). A checkpoint freezes the tape, sorts each
 // shard's part, and writes two segments (batch.go). One edit of the manifest commits them, with
 // the shards' summaries and the place in the log to replay from (commit.go, manifest.go).
+// A checkpoint that lags behind the writes shares its tables out among up to three goroutines (share.go).
 //
 // A full cell is merged, and the result is shared out among the cells below it, which are not read (chores.go, borders.go).
 // A full bottom cell is merged and split. So no chore takes much more than one cell, which weighs about
@@ -63,7 +64,7 @@
 //   - Events reads a pack in each of those segments, all at once (events.go), and then those that its pointers lead to.
 //   - Find looks through the last few entries, then in the tapes' indexes, then in the segments of the
 //     id's own time, and last in all later ones, side by side (find.go). In format 9 a checkpoint's own segment has a
-//     filter of its clients, so those can wait and be merged 256 at a time.
+//     filter of its clients, so those can wait and be merged 256 at a time, or never if they expire soon.
 //   - Due has no list on the disk. It reads the shard's heads, seldom, and keeps the next deadlines in memory (expiry.go).
 //   - List reads about one pack of each segment, for each of many shards, unless it knows that to be in vain (list.go, gap.go).
 //
@@ -80,6 +81,7 @@
 //	records   step in seq, fingerprint, answer; a step of 0 is followed by client and seq
 //
 // From format 9 on, tables store these packs in a compact coding, with a dictionary for each table (encode.go).
+// A merge moves most heads to their new table without decoding them (recode.go).
 //
 // A store or a snapshot of formats 2 to 4 is read through package legacy, and converted (convert.go).
 //

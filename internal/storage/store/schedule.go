@@ -61,5 +61,14 @@ func (p schedule) follower() (pause func(done float64)) {
 	}
 }
 
+// restIfEarly comes between the slices of the checkpoint's filters, which are the last of its work.
+func (p schedule) restIfEarly() {
+	if p.dueByWrites() < 1 {
+		time.Sleep(rest)
+	} else if p.lag(1) < farBehind {
+		runtime.Gosched()
+	}
+}
+
 // applied returns about how many bytes have gone to tapes since the store was opened.
 func (s *Store) applied() int64 { return s.taped.Load() + s.Buffered() }

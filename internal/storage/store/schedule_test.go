@@ -56,3 +56,18 @@ func TestACheckpointKeepsPaceWithTheWrites(t *testing.T) {
 		})
 	}
 }
+
+func TestACheckpointThatIsShortOfRoomBuildsItsFiltersWithoutRest(t *testing.T) {
+	const size, room = 64 << 20, 16 << 20
+	for buffered, rests := range map[int64]time.Duration{room / 2: rest, room: 0} {
+		synctest.Test(t, func(t *testing.T) {
+			s, frozen := &Store{}, newTape()
+			s.active.Store(newTape())
+			frozen.size.Store(size)
+			s.active.Load().size.Store(buffered)
+			began := time.Now()
+			s.newSchedule(frozen, room).restIfEarly()
+			require.Equal(t, rests, time.Since(began))
+		})
+	}
+}
