@@ -4,10 +4,11 @@ import "github.com/parcelwise/waybill/internal/base/cores"
 
 // One goroutine saves only so many writes a second, and the node takes no more than that for long. So a checkpoint that lags
 // hands its tables over to others, one by one. Each reads the rest of the tape for itself, and none waits for another until the end.
-// That costs up to a fifth more in all, so a checkpoint that keeps pace does not do it. journal/direct-coding.md has the numbers.
+// That costs up to a third more in all, so a checkpoint that keeps pace does not do it. journal/direct-coding.md has the numbers.
 
 // These are the lags at which the completion records go, and then the heads. The event file stays, with the long log's work.
-const recordsLag, rowsLag = 0.1, 0.2
+// A checkpoint that ends with a smaller lag still ends before the next is due.
+const recordsLag, rowsLag = 0.2, farBehind
 
 // shareIfBehind is called between two slots, with the shards that are left.
 func (b *batch) shareIfBehind(work *tapeWork, shards []uint32) {
