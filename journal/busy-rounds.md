@@ -10,7 +10,7 @@ and the runtime looks at the network only every 10 ms. These changes were kept:
 
 - A round writes its packets itself, and never waits for a socket (`peer/direct.go`).
 - A busy node's round reads its peers' sockets as it begins. Only nodes of up to two cores did that before (`peer/lend.go`).
-- A checkpoint yields its processor every 0.3 ms (`store/schedule.go`).
+- A checkpoint yields its processor every 0.3 ms (`store/schedule.go`). It [now does so](direct-coding.md#what-each-change-gains) every millisecond.
 - The pollers come round every millisecond, also at the full delay.
 
 ## How it was measured

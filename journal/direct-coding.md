@@ -36,6 +36,7 @@ The scrub, which we had suspected of the growth, runs only after a start and the
 | Expired completion records are not read | `rewrite.go`, `garbage.go` | A segment that has expired takes about 5 ns a record. We did not time the old way alone; a merge took 650. |
 | Smaller slices of filters, fewer copies, and decimal keys coded a word at a time | `table/filter.go`, `batch.go`, `key_coding.go` | 2% of a checkpoint together, in four pairs, which is within the noise. A filter takes 46 ns a key in place of 62, and 4% more memory. |
 | A checkpoint yields after the long log has read a shard's texts, not before | `checkpoint.go` | 3.5% of a checkpoint, on one node of three, in one run |
+| A checkpoint yields every millisecond, and not after a rest | `schedule.go` | The first half: 4.5% of a checkpoint, on one node of three. On a quiet machine the p99 was 50.1 ms against 51.3 at 420,000 a second, and 43.9 against 44.0 and 42.3 at 330,000. The second half was not timed. |
 | A checkpoint that lags is shared out | `share.go` | 515 ns a write on the clock in place of 1,010, for a third more processor time |
 
 Copies, refills, the scrub and format 8 take what they did, as far as `FollowPointers`, `Refill` and `Stages` can tell side by side.
@@ -59,7 +60,7 @@ A segment was also decoded from end to end to find that nothing was left of it. 
 
 ## A checkpoint that lags
 
-At 400,000 writes a second a checkpoint needed 0.8 of a core. In a backlog it needed more than one and got under half, as it yields every 0.3 ms. The node's buffers then filled, and it stopped taking calls with cores idle.
+At 400,000 writes a second a checkpoint needed 0.8 of a core. In a backlog it needed more than one and got under half, as it yielded every 0.3 ms. The node's buffers then filled, and it stopped taking calls with cores idle.
 
 | Option | Verdict |
 |---|---|
@@ -76,7 +77,6 @@ The simulator never shares a checkpoint. `share_test.go` does so from each shard
 |---|---|
 | At a peak the top cell takes three times as many checkpoints ([the patch](runs/wider-top-cell.patch) applies to 25790336) | Merges took 428 ns against 580, and 391 with four times as many. But a look-up then asks up to 72 filters, which breaks the bound that `TestMergesWriteEvenlyAndKeepUp` sets. We did not time what that costs an old store. |
 | A shard's entries are loaded in one sweep, in place of hints | 1,585 ns against 1,555 on one node of three, and 1,573 with both |
-| A checkpoint yields every millisecond | 4.5% of a checkpoint, on one node of three. That would hold up rounds for longer, and we had no quiet machine to judge the p99. |
 
 ## What stands in the way
 

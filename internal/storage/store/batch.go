@@ -141,7 +141,7 @@ func (b *batch) ownLender() *lender {
 	return b.lender
 }
 
-// prefetchEncoders follows sort. A checkpoint yields after about every slot, and mostly goes on with another processor.
+// prefetchEncoders follows sort. A checkpoint yields after every few slots, and mostly goes on with another processor.
 func (b *batch) prefetchEncoders() {
 	if len(b.places) < compact.WorthPrefetch || b.file == nil {
 		return

@@ -14,8 +14,9 @@ const (
 	longestCheckpoint = time.Second
 	// A checkpoint that is behind never rests. Go would let it hold a processor for 10 ms, along with that processor's
 	// timers and ready goroutines. So it yields after longestHold: journal/busy-rounds.md.
-	longestHold = 300 * time.Microsecond
-	// On a busy node that leaves it under half of a processor. So once it lags by farBehind, it yields only after longestLateHold.
+	// It then mostly goes on with another processor, whose cache is cold, so a shorter hold would cost more.
+	longestHold = stint
+	// On a busy node that may leave it too little of a processor. So once it lags by farBehind, it yields only after longestLateHold.
 	farBehind, longestLateHold = 0.3, 2 * time.Millisecond
 )
 
@@ -46,17 +47,19 @@ func (p schedule) lag(done float64) float64 { return p.dueByWrites() - done }
 
 // follower returns the pause for one goroutine. That does not rest while a snapshot waits for the checkpoint to end.
 func (p schedule) follower() (pause func(done float64)) {
-	pace, yielded := pacer{time.Now()}, time.Now()
+	pace := pacer{time.Now()}
+	held := pace.rested
 	return func(done float64) {
-		if held := time.Since(yielded); held >= longestLateHold || held >= longestHold && p.lag(done) < farBehind {
-			runtime.Gosched()
-			yielded = time.Now()
-		}
 		if !pace.due() {
 			return
 		}
 		for done > p.due() && !p.store.slots.anyStaged() {
 			pace.rest(0)
+			held = pace.rested
+		}
+		if since := time.Since(held); since >= longestLateHold || since >= longestHold && p.lag(done) < farBehind {
+			runtime.Gosched()
+			held = time.Now()
 		}
 	}
 }
