@@ -59,6 +59,7 @@ The risk is a packet that is later than its margin, and so waits for a whole lap
 |---|---|
 | A hub server's requests for all three nodes ride in whichever packet is gathering, and are forwarded ([the patch](runs/riding-requests.patch) ran on an early form of the change that has forwarded calls wait at their owner) | Three nodes in turn at 44,000 a second took 1.7 µs more, and the median rose by 3 ms. The pollers saved 1.1 µs, and a forward still costs about 4. By arithmetic the full load would about tie, and a large fleet would lose. |
 | A pass every 2 or 4 ms in place of 1 | In turn, the node used 1.19 and 1.15 cores against 1.16. Waking the pollers is not where the time goes. |
+| No pass until 3 ms before a turn, unless there are replies | In turn, the scheduler took 0.25 µs less, which would be 0.1 at full load. The median rose by 0.5 ms. |
 | Prefetching each stream just before its read or its send | The pollers' own code took 3.25 and 3.32 µs against 3.30, in turn. |
 | A wait that ends sooner the more requests it holds | In a model it made at most 2% fewer packets than a plain timer at the same p99. It was not built. |
 
