@@ -35,7 +35,7 @@ The response to the first request of a packet tells how long after its reading t
 That is the last moment, by its own clock, at which the packet would still have made the turn. So it needs no common clock, and no estimate of the network's delay.
 When it begins a packet, it works out which turn the usual wait would reach, and waits until a margin before that (`client/turns.go`). A packet that would be sent within the margin anyway is left alone.
 
-With a lap L and a margin m, a packet gathers for (L − m)² / 2L longer on average. That is 3.4 ms with 12 and 3. The longest wait on purpose is the same as before.
+With a lap L and a margin m, a packet gathers for (L − m)² / 2L longer on average. That is 3.4 ms with 12 and 3, and 2 ms with a lap of 9. The longest wait on purpose is the same as before.
 A request that goes at once, as in a closed loop, still does. Only streams that ask for hints are told, since a scanner's calls mostly wait for another node's turn.
 An older library skips the two fields, and an older node sends none. The turns keep a fixed beat for this: a late round no longer moves the later ones.
 
@@ -48,16 +48,28 @@ The risk is a packet that is later than its margin, and so waits for a whole lap
 | Change | What it gains | How that was measured |
 |---|---|---|
 | Sending for the turn | 0.478 packets a write against 0.525, and 0.8 µs less. The median was 22.5 ms against 22.75, and the p99 49 against 46. | In turn |
-| A margin of 2 ms in place of 3 | 0.459 packets against 0.480, and 0.4 µs less, with the same waits | In turn |
+| The same, on three nodes with 44,000 a second in all | 0.472 and 0.466 packets against 0.529 and 0.518. The p99 was 4 ms longer, and the gain in processor time 0.4 µs and none. | In turn, in two runs, with turns forced on |
+| The same, against a plain wait that is 3.4 ms longer | As many packets, with a median 2 to 3 ms lower, and a p99 of 51 and 59 ms against 58 and 71 | In turn, in two runs at 48,000 and 60,000, with the load on cores of its own |
 | A reply does not wait for those of a later turn | Nothing on one node, whose answers mostly leave before the next packet comes | In turn |
 | A round that has made many replies wakes the pollers | A median of 19.75 ms against 20.5, and a p99 of 35 against 36.75, for the same processor time | In turn |
 | A pass counts its calls at once, replies stay in the stream's own memory, and short texts and the lineage are checked more cheaply | The pollers' own code took 3.76 µs against 3.92. | Two nodes side by side, at 24,000 a second each, without turns |
+
+At full size on a quiet machine, 097668e6 ran with and without the sending for the turn. Each figure is one run of 16 s with a delay of 27 ms, and **the host drifted by about as much as the gain**.
+
+| Writes a second | Without: µs, p50, p99 | With |
+|--:|--:|--:|
+| 330,000 | 23.3, 27.0, 40.9 | 22.4, 26.4, 42.3 just afterwards, and 24.4, 27.8, 44.0 some minutes before |
+| 420,000 | 23.7, in a backlog from its warm-up | 22.8, 30.8, 51.3 |
+
+So the gain is about 10% of the packets and up to 1 µs, for one or two milliseconds at the p99. **The aim of 2 µs was missed.**
 
 ## What lost
 
 | Idea | Result |
 |---|---|
 | A hub server's requests for all three nodes ride in whichever packet is gathering, and are forwarded ([the patch](runs/riding-requests.patch) ran on an early form of the change that has forwarded calls wait at their owner) | Three nodes in turn at 44,000 a second took 1.7 µs more, and the median rose by 3 ms. The pollers saved 1.1 µs, and a forward still costs about 4. By arithmetic the full load would about tie, and a large fleet would lose. |
+| A margin of 2 or 1.5 ms in place of 3 | It made 2 to 4% fewer packets. One calm run with 2 ms had the same waits. With 1.5 ms, the 90th percentile rose by 1 to 5 ms in all five runs. |
+| The round reads the sockets once more before a turn ([the patch](runs/reading-before-a-turn.patch) applies to be3dec2e) | The median fell by up to 1 ms. The p99 fell by 1 and 3 ms in two runs, and rose by 7 to 15 in the three others. We suppose that a round which reads a backlog alone makes a stall longer. |
 | A pass every 2 or 4 ms in place of 1 | In turn, the node used 1.19 and 1.15 cores against 1.16. Waking the pollers is not where the time goes. |
 | No pass until 3 ms before a turn, unless there are replies | In turn, the scheduler took 0.25 µs less, which would be 0.1 at full load. The median rose by 0.5 ms. |
 | Prefetching each stream just before its read or its send | The pollers' own code took 3.25 and 3.32 µs against 3.30, in turn. |
