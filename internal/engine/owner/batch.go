@@ -83,10 +83,15 @@ type batchRoom struct {
 }
 
 // newBatch takes the spare one that was used last, which is the most likely to be in the processor's cache.
-func (env *Env) newBatch() *batch {
-	if n := len(env.spareBatches); n > 0 {
-		b := env.spareBatches[n-1]
-		env.spareBatches, env.spareSize = env.spareBatches[:n-1], env.spareSize-b.memory()
+// One that is likely to be long gets lists that have grown already, or a hot shard's would be garbage after each entry.
+func (env *Env) newBatch(long bool) *batch {
+	spare := &env.spareBatches
+	if len(env.spareLong) > 0 && (long || len(*spare) == 0) {
+		spare = &env.spareLong
+	}
+	if n := len(*spare); n > 0 {
+		b := (*spare)[n-1]
+		(*spare)[n-1], *spare, env.spareSize = nil, (*spare)[:n-1], env.spareSize-b.memory()
 		return b
 	}
 	b := new(batch)
@@ -97,6 +102,11 @@ func (env *Env) newBatch() *batch {
 func (b *batch) useRoom() {
 	room := &b.room
 	b.answers, b.changes, b.kept, b.data = room.answers[:0], room.changes[:0], room.kept[:0], room.data[:0]
+}
+
+// isLong reports whether a batch has more than its room holds.
+func (b *batch) isLong() bool {
+	return len(b.data) > len(b.room.data) || len(b.answers) > len(b.room.answers)
 }
 
 // memory is about how much a batch holds.
@@ -116,7 +126,10 @@ func (env *Env) recycle(b *batch) {
 	if len(b.borrowed) > 0 {
 		clear(b.changes)
 		clear(b.borrowed)
-	} else if len(b.data) <= len(b.room.data) && len(b.answers) <= len(b.room.answers) {
+	}
+	spare := &env.spareLong
+	if !b.isLong() {
+		spare = &env.spareBatches
 		b.useRoom()
 	}
 	b.batchState = batchState{
@@ -124,7 +137,7 @@ func (env *Env) recycle(b *batch) {
 		kept: b.room.kept[:0], borrowed: b.borrowed[:0],
 	}
 	if env.spareSize+b.memory() <= max(env.SpareMemory, leastSpareMemory) {
-		env.spareBatches, env.spareSize = append(env.spareBatches, b), env.spareSize+b.memory()
+		*spare, env.spareSize = append(*spare, b), env.spareSize+b.memory()
 	}
 }
 

@@ -96,9 +96,9 @@ type Env struct {
 	packedOps     []byte
 	encodedRecord []byte
 	spareTask     *task
-	// spareSize is the memory of spareBatches.
-	spareBatches []*batch
-	spareSize    int
+	// spareSize is the memory of the spare batches. The long ones have lists outside their room.
+	spareBatches, spareLong []*batch
+	spareSize               int
 
 	queueMemory followup.Memory
 	// privateKey and privateHead are scratch space too.

@@ -22,6 +22,8 @@ type pending struct {
 	heldBack bool
 	// joining is set while the open entry must stay open.
 	joining bool
+	// wasLong is set if the last applied entry was.
+	wasLong bool
 }
 
 func (p *pending) numbered(number uint64) *batch {
@@ -77,7 +79,7 @@ func (o *Owner) open() *batch {
 	if open := p.open(); open != nil {
 		return open
 	}
-	open := o.env.newBatch()
+	open := o.env.newBatch(p.wasLong)
 	open.opened, open.checkpoints, open.times = o.env.Now.Mono, o.env.created.checkpoints, *o.times()
 	o.counted, o.jumped = clock.Moment(o.env.Now.Stopwatch), o.env.Now.Jumped
 	open.data = entry.AppendTimes(open.data, open.times)
@@ -113,7 +115,7 @@ func (o *Owner) Propose(hasRoom func() bool, propose func(data []byte) error) er
 func (o *Owner) Applied() {
 	o.leaveOutStandstill()
 	e := o.pending.pop()
-	o.pending.applied = e.number
+	o.pending.applied, o.pending.wasLong = e.number, e.isLong()
 	o.grow(-e.size)
 	o.applied.Times, o.applied.Highest = e.times, max(o.applied.Highest, e.highest)
 

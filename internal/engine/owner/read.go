@@ -46,7 +46,7 @@ func (o *Owner) confirmer() *batch {
 		return open
 	}
 	if o.unconfirmed.open() == nil {
-		o.unconfirmed.push(o.env.newBatch())
+		o.unconfirmed.push(o.env.newBatch(false))
 	}
 	return o.unconfirmed.last
 }

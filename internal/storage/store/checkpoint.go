@@ -13,12 +13,12 @@ import (
 // BeginCheckpoint implements state.Store.
 func (s *Store) BeginCheckpoint(c state.Checkpoint) func() error {
 	s.mu.Lock()
-	frozen := s.active.Swap(newTape())
+	frozen := s.active.Swap(s.active.Load().successor())
 	s.frozen = frozen
 	s.taped.Add(frozen.size.Load())
 	s.mu.Unlock()
 
-	summaries := map[uint32]state.Summary{}
+	summaries := make(map[uint32]state.Summary, len(c.Summaries))
 	for _, summary := range c.Summaries {
 		summary.Data = slices.Clone(summary.Data)
 		summaries[summary.Shard] = summary

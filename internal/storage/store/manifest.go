@@ -97,7 +97,13 @@ func (m *manifest) close() error {
 
 func (s *Store) encodeEdit(next *view, e *edit) []byte {
 	last, loose := s.slots.toSave()
-	buf := codec.AppendUints(make([]byte, editHeaderSize), next.epoch, next.replayFrom, s.lastNumber.Load(), s.scrubbing.reached.Load())
+	// To grow step by step would leave five times its size in garbage.
+	const besideSummary, besideShards = 24, 4 << 10
+	size := besideShards
+	for _, t := range e.shards {
+		size += besideSummary + len(t.summary)
+	}
+	buf := codec.AppendUints(make([]byte, editHeaderSize, size), next.epoch, next.replayFrom, s.lastNumber.Load(), s.scrubbing.reached.Load())
 	buf = codec.AppendUints(buf, uint64(last), uint64(len(loose)))
 	for _, slot := range loose {
 		buf = codec.AppendUint(buf, slot)

@@ -50,6 +50,8 @@ type tape struct {
 	// holders are the store and its readings. The last to let go frees the blocks for reuse.
 	holders atomic.Int32
 	notes   pointerNotes
+	// leastBlock is about the size of each track's first block.
+	leastBlock int
 }
 
 // A track has the shards whose numbers leave the same remainder.
@@ -81,9 +83,19 @@ type undealt struct {
 }
 
 func newTape() *tape {
-	t := &tape{}
+	t := &tape{leastBlock: 1 << 10}
 	t.holders.Store(1)
 	return t
+}
+
+// successor returns the next tape. After a long one it begins with whole blocks, as only those are used again.
+func (t *tape) successor() *tape {
+	const long = 16 * tracks * blockSize
+	next := newTape()
+	if t.size.Load() >= long {
+		next.leastBlock = blockSize
+	}
+	return next
 }
 
 func (t *tape) release() {
@@ -111,7 +123,7 @@ func (t *tape) add(shard uint32, writes []byte) {
 	k := &t.tracks[shard%tracks]
 	k.mu.Lock()
 	if len(writes) > len(k.free) {
-		t.size.Add(int64(k.addBlock(shard%tracks, len(writes))))
+		t.size.Add(int64(k.addBlock(shard%tracks, len(writes), t.leastBlock)))
 	}
 	k.next.size = uint32(copy(k.free, writes))
 	k.undealt = append(k.undealt, undealt{shard / tracks, k.next})
@@ -125,14 +137,14 @@ func (t *tape) add(shard uint32, writes []byte) {
 }
 
 // addBlock returns by how much the track's memory has grown since its last call.
-func (k *track) addBlock(number uint32, room int) (grown int) {
+func (k *track) addBlock(number uint32, room, least int) (grown int) {
 	if k.size == 0 {
 		if spare := spareUndealt[number].Swap(nil); spare != nil {
 			k.undealt, k.hand = spare[0], spare[1]
 		}
 	}
 	// The first blocks are small, for a store that is nearly idle.
-	if size := max(room, min(blockSize, k.size+1<<10)); size == blockSize {
+	if size := max(room, min(blockSize, k.size+least)); size == blockSize {
 		k.free = spareBlocks.Get().(*[blockSize]byte)[:]
 	} else {
 		k.free = make([]byte, size)
