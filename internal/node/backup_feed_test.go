@@ -1,10 +1,13 @@
 package node
 
 import (
+	"net/http"
+	"net/http/httptest"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/parcelwise/waybill/internal/control/admin"
 	"github.com/parcelwise/waybill/internal/control/backup/feed"
 	"github.com/parcelwise/waybill/internal/model/entry"
 	"github.com/parcelwise/waybill/internal/storage/longlog"
@@ -28,4 +31,14 @@ func TestANodeTellsABackupOfTheLeapsInItsLog(t *testing.T) {
 	_, inDoubt := leaps.Around(33e6)
 	require.True(t, inDoubt)
 	require.Empty(t, send(entry.Times{Time: 60e6, Skipped: 3e6}))
+}
+
+func TestABackupsLogDoesNotQueueBehindItsImages(t *testing.T) {
+	for path, waits := range map[string]bool{feed.ImagePath: true, feed.LogPath: false} {
+		n, response, waited := new(Node), httptest.NewRecorder(), false
+		n.background.Overloaded = func() bool { waited = true; return true }
+		sending := &transfer{node: n, request: httptest.NewRequest("GET", admin.Prefix+path, nil), response: response, control: http.NewResponseController(response)}
+		require.NoError(t, sending.stream().End())
+		require.Equal(t, waits, waited, path)
+	}
 }

@@ -141,8 +141,12 @@ func (t *transfer) Write(p []byte) (int, error) {
 	return t.response.Write(p)
 }
 
-// stream starts the response. The work on it yields to clients.
+// stream starts the response. The work on it yields to clients, unless it is the log.
+// Every cut waits for that, and it is no more than the clients have written.
 func (t *transfer) stream() *feed.Writer {
+	if t.request.URL.Path == admin.Prefix+feed.LogPath {
+		return feed.NewWriter(t)
+	}
 	return feed.NewWriter(&paced{ctx: t.ctx(), leisure: t.ctx(), w: t, budget: &t.node.background, clock: time.Now, since: time.Now()})
 }
 

@@ -158,6 +158,8 @@ const (
 const (
 	// Barrier is how long a node waits for its shards to log the time. One that is later holds up only the cut, and not the others' log.
 	Barrier = time.Second
+	// SecondOpinion is how long a node may be silent before others are asked too. Its answer may first wait for a Barrier, or as long for its peers' reports.
+	SecondOpinion = Barrier + Barrier/2
 	// Extract is how long a node may be silent about its log, at first. With a failover it fits into the 10 s that a backup may be behind.
 	Extract = 3 * Barrier
 	// Reload is how long a shard that is being restored may lack an owner, before it is sent again. A node restarts sooner.

@@ -16,12 +16,12 @@ import (
 // makeCuts reads the log, and completes a cut whenever it can.
 func (t *taker) makeCuts(ctx context.Context) error {
 	var failingSince time.Time
-	for failures := 0; ; {
+	for silences := 0; ; {
 		began := time.Now()
 		t.startAgainIfSpoilt()
 		t.replaceDamaged()
 		// A node that is only slow must get the time that it needs in the end.
-		patience := min(timeout.Extract<<(failures/3), timeout.Stuck)
+		patience := min(timeout.Extract<<(silences/3), timeout.Stuck)
 		unshared := t.shareImages(ctx, patience)
 		more, err := t.followLogs(ctx, patience)
 		cut, failure := t.cut(ctx)
@@ -29,9 +29,12 @@ func (t *taker) makeCuts(ctx context.Context) error {
 			return nil
 		}
 		if err = errors.Join(unshared, err, failure); err == nil {
-			failures = 0
-		} else if failures = min(failures+1, 12); failures == 1 {
+			silences, failingSince = 0, time.Time{}
+		} else if failingSince.IsZero() {
 			failingSince = began
+		}
+		if errors.Is(err, errSilent) {
+			silences = min(silences+1, 12)
 		}
 		if t.note(err) || err != nil && !t.Follow && time.Since(failingSince) > timeout.Outage {
 			return err
@@ -88,10 +91,10 @@ func (t *taker) cut(ctx context.Context) (bool, error) {
 		return false, nil
 	}
 	// The manifest must tell of any outage or jump of the time that its log has passed.
-	if err := t.cluster.look(ctx); err != nil {
+	view, err := t.cluster.glance(ctx)
+	if err != nil {
 		return false, fmt.Errorf("asking how the clocks stand: %w", err)
 	}
-	view := t.cluster.view()
 	m.Addrs, m.Ahead, m.Settings, m.Recap = nodeAddrs(view), aheadOfClocks(view, time.Now()), view.Settings, t.recap.Due()
 	if m.Boot = dateByBoot(view); view.Restore != nil {
 		m.RestoredFrom = view.Restore.Source

@@ -31,13 +31,14 @@ func TestNothingIsCutOrRestoredInsideALeap(t *testing.T) {
 	}
 	cutAfter := func(took time.Duration, logged ...entry.Times) uint64 {
 		p := worker.newPass(0)
-		p.took = took
+		asked := time.Now()
 		var cursors []feed.Cursor
 		for i, times := range logged {
 			c := worker.shards[i].cursor
 			cursors = append(cursors, c)
 			leaps := c.Pass(&times, 3, nil)
 			p.got[c.Shard] = feed.Progress{Count: 1, Current: true, Time: times.Time, Outran: c.Outran, Leaps: leaps}
+			p.trips[c.Shard] = trip{asked, asked.Add(took)}
 		}
 		p.advance(cursors)
 		_, err := worker.cut(t.Context())
@@ -71,5 +72,27 @@ func TestNothingIsCutOrRestoredInsideALeap(t *testing.T) {
 		} else {
 			require.ErrorContains(t, err, archive.Describe(at(9))+" and "+archive.Describe(at(14)))
 		}
+	}
+}
+
+func TestShardsAreAbreastOnlyIfTheirTripsProveIt(t *testing.T) {
+	// These are milliseconds.
+	type reading struct{ asked, logged, answered int }
+	for name, c := range map[string]struct {
+		shards  [2]reading
+		abreast bool
+	}{
+		"one was asked again":                 {[2]reading{{0, 50, 100}, {700, 750, 800}}, true},
+		"one is ahead, and was asked first":   {[2]reading{{0, 1050, 100}, {700, 750, 800}}, false},
+		"one may have stood still meanwhile":  {[2]reading{{0, 50, 100}, {3000, 3050, 3100}}, false},
+		"a slow answer may hide one's delays": {[2]reading{{0, 50, 100}, {0, 50, 1100}}, false},
+	} {
+		p, began := (&taker{shards: make([]shardState, 2)}).newPass(0), time.Now()
+		for i, r := range c.shards {
+			p.got[uint32(i)] = feed.Progress{Count: 1, Current: true, Time: uint64(1e15 + r.logged*1000)}
+			p.trips[uint32(i)] = trip{began.Add(time.Duration(r.asked) * time.Millisecond), began.Add(time.Duration(r.answered) * time.Millisecond)}
+		}
+		_, abreast := p.abreast()
+		require.Equal(t, c.abreast, abreast, name)
 	}
 }

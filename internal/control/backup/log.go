@@ -4,15 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"math"
-	"math/rand/v2"
-	"net/url"
 	"slices"
 	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/control/backup/archive"
@@ -26,12 +21,11 @@ type pass struct {
 	stamp    uint64
 	// probes is set if it only finds out whether the nodes could go on from its cursors.
 	probes bool
-	// took is how long the asking did.
-	took time.Duration
 
 	mu sync.Mutex
-	// got has, for each shard, the answer that has entries to give or else the owner's.
-	got map[uint32]feed.Progress
+	// got has the best answer for each shard, and trips has when that was asked for and given.
+	got   map[uint32]feed.Progress
+	trips map[uint32]trip
 	// strayed has the shards whose log has gone past their renewed image by another way.
 	strayed []uint32
 	// runs is not yet in objects.
@@ -44,7 +38,7 @@ type pass struct {
 }
 
 func (t *taker) newPass(patience time.Duration) *pass {
-	return &pass{taker: t, patience: patience, got: map[uint32]feed.Progress{}, runs: new(archive.Runs), sizes: map[uint32]int{}}
+	return &pass{taker: t, patience: patience, got: map[uint32]feed.Progress{}, trips: map[uint32]trip{}, runs: new(archive.Runs), sizes: map[uint32]int{}}
 }
 
 // followLogs makes a pass, and reports whether the nodes have more.
@@ -60,9 +54,7 @@ func (t *taker) followLogs(ctx context.Context, patience time.Duration) (more bo
 	}
 	t.mu.Unlock()
 
-	began := time.Now()
 	p.askReplicas(ctx, cursors)
-	p.took = time.Since(began)
 	if p.save(ctx, p.runs); p.failure != nil {
 		return false, destination(p.failure)
 	}
@@ -79,84 +71,9 @@ func (t *taker) followLogs(ctx context.Context, patience time.Duration) (more bo
 	return more, p.trouble
 }
 
-func (p *pass) askReplicas(ctx context.Context, cursors []feed.Cursor) {
-	view := p.cluster.view()
-	p.askAll(ctx, cursors, func(shard uint32) cluster.NodeID { return view.Shards[shard].Owner })
-	// An owner that came by a snapshot lacks entries that the others may still have.
-	for i := range view.Settings.Replicas + 1 {
-		p.askAll(ctx, cursors, func(shard uint32) cluster.NodeID {
-			if s := view.Shards[shard]; p.got[shard].Gone && i < len(s.Voters) && s.Voters[i] != s.Owner {
-				return s.Voters[i]
-			}
-			return 0
-		})
-	}
-}
-
-// askAll asks about each shard the node that source names, if any.
-func (p *pass) askAll(ctx context.Context, cursors []feed.Cursor, source func(shard uint32) cluster.NodeID) {
-	const nodesAtOnce = 32
-	byNode := map[cluster.NodeID][]feed.Cursor{}
-	for _, c := range cursors {
-		if node := source(c.Shard); node != 0 {
-			byNode[node] = append(byNode[node], c)
-		}
-	}
-	var group errgroup.Group
-	group.SetLimit(nodesAtOnce)
-	for node, cursors := range byNode {
-		// An answer has a bound, and the same shards must not always be left out.
-		rand.Shuffle(len(cursors), func(i, j int) { cursors[i], cursors[j] = cursors[j], cursors[i] })
-		group.Go(func() error { return p.ask(ctx, node, cursors) })
-	}
-	if err := group.Wait(); err != nil {
-		p.trouble = fmt.Errorf("reading the log: %w", err)
-	}
-}
-
-func (p *pass) ask(ctx context.Context, node cluster.NodeID, cursors []feed.Cursor) error {
-	var head feed.LogHead
-	var runs []byte
-	req := request{node: node, method: "POST", path: feed.LogPath, query: url.Values{}, body: asJSON(cursors), patience: p.patience}
-	err := p.cluster.stream(ctx, req, func(response io.Reader) (err error) {
-		in := feed.NewReader(response)
-		if err := in.JSON(&head); err != nil || len(head.Progress) != len(cursors) {
-			return errors.Join(errors.New("no answer for each shard"), err)
-		}
-		runs, err = in.Message()
-		return err
-	})
-	if err != nil {
-		return err
-	}
-
-	if p.probes {
-		runs = nil
-	}
-	strays, err := p.strays(runs)
-	if err != nil {
-		return err
-	}
-
-	p.mu.Lock()
-	p.strayed = append(p.strayed, strays...)
-	for i, c := range cursors {
-		if _, asked := p.got[c.Shard]; !asked || head.Progress[i].Count > 0 || head.Progress[i].More {
-			p.got[c.Shard] = head.Progress[i]
-		}
-	}
-	p.format = max(p.format, head.Format)
-	// Many nodes share an object, as each costs a request. A pass has one run a shard, so their order is free.
-	_ = feed.EachRun(runs, func(run *feed.Run) error { // They have been read once.
-		p.sizes[run.Shard] += p.runs.Add(run, len(p.shards))
-		return nil
-	})
-	full := new(archive.Runs)
-	if p.runs.Size >= objectSize {
-		full, p.runs = p.runs, full
-	}
-	p.mu.Unlock()
-	p.save(ctx, full)
+// add puts a shard's one run among those that are to be saved.
+func (p *pass) add(run *feed.Run) error {
+	p.sizes[run.Shard] = p.runs.Add(run, len(p.shards))
 	return nil
 }
 
@@ -229,14 +146,18 @@ func (p *pass) advance(cursors []feed.Cursor) (more bool, late []uint32) {
 
 // abreast reports whether the pass shows that no shard is ahead of the others, and returns the latest of their times.
 func (p *pass) abreast() (latest uint64, _ bool) {
+	// A shard logged its time during its trip, which bounds how far that time is ahead of this machine's.
 	earliest := uint64(math.MaxUint64)
+	most, least, now := int64(math.MinInt64), int64(math.MaxInt64), time.Now()
 	for shard := range uint32(len(p.shards)) {
-		got := p.got[shard]
+		got, trip := p.got[shard], p.trips[shard]
 		if !got.Current || got.Count == 0 {
 			return 0, false
 		}
+		atMost := int64(got.Time) + now.Sub(trip.asked).Microseconds()
+		most, least = max(most, atMost), min(least, atMost-trip.answered.Sub(trip.asked).Microseconds())
 		earliest, latest = min(earliest, got.Time), max(latest, got.Time)
 	}
-	// One that is ahead may have been asked first.
-	return latest, latest-earliest+uint64(p.took.Microseconds()) < uint64(time.Second.Microseconds())
+	// The time of one that was asked early may have stood still since.
+	return latest, max(most-least, int64(latest-earliest)) < time.Second.Microseconds()
 }

@@ -118,7 +118,7 @@ func (t *taker) settleOffers(ctx context.Context, patience time.Duration) error 
 	})
 	t.mu.Unlock()
 	_ = t.series.Withdraw(ctx, useless) // What stays is dropped with its parts.
-	if probe.trouble != nil || len(probe.got) < len(cursors) || slices.ContainsFunc(t.offers, func(o offer) bool { return asked[o.image.Shard] == o.name }) {
+	if probe.trouble != nil || slices.ContainsFunc(t.offers, func(o offer) bool { return asked[o.image.Shard] == o.name }) {
 		return errors.Join(probe.trouble, errors.New("some shards have no owner that commits"), t.cluster.look(ctx))
 	}
 	return nil

@@ -45,12 +45,13 @@ type remote struct {
 
 	mu   sync.Mutex
 	seen *admin.Whereabouts
+	// lookedAt is when that was asked for.
+	lookedAt time.Time
 	// addrs has all the nodes that were ever known. One that fails a request goes to the end.
 	addrs []string
 
-	// looking is held while the view is renewed. lookedAt is when that last began.
-	looking  sync.Mutex
-	lookedAt time.Time
+	// looking is held during a look.
+	looking sync.Mutex
 }
 
 func connect(ctx context.Context, client *admin.Client) (*remote, error) {
@@ -84,9 +85,45 @@ func (r *remote) call(ctx context.Context, path string, request, answer any) err
 }
 
 // callAny goes from node to node until one answers, or refuses for good. It returns that one's address.
+// A whole zone may be silent, so a GET goes to more nodes each time that those which have it are overdue.
 func (r *remote) callAny(ctx context.Context, method, path string, patience time.Duration, request, answer any) (_ string, failure error) {
-	for _, addr := range r.addresses() {
-		err := r.callNode(ctx, addr, method, path, patience, request, answer)
+	type reply struct {
+		addr string
+		body json.RawMessage
+		err  error
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	left, open := r.addresses(), map[string]bool{}
+	replies := make(chan reply, len(left))
+	ask := func(count int) {
+		for ; count > 0 && len(left) > 0; count, left = count-1, left[1:] {
+			open[left[0]] = true
+			go func(got reply) {
+				got.err = r.callNode(ctx, got.addr, method, path, patience, request, &got.body)
+				replies <- got
+			}(reply{addr: left[0]})
+		}
+	}
+	for ask(1); len(open) > 0; {
+		var got reply
+		var overdue <-chan time.Time
+		if method == "GET" && len(left) > 0 {
+			overdue = time.After(timeout.SecondOpinion)
+		}
+		select {
+		case got = <-replies:
+		case <-overdue:
+			for addr := range open {
+				r.avoid(addr)
+			}
+			ask(3 * len(open))
+			continue
+		}
+		addr, err := got.addr, got.err
+		if delete(open, addr); err == nil {
+			err = json.Unmarshal(got.body, answer)
+		}
 		if err == nil {
 			return addr, nil
 		}
@@ -99,6 +136,7 @@ func (r *remote) callAny(ctx context.Context, method, path string, patience time
 		if refused || !errors.As(failure, new(*admin.Error)) {
 			failure = err
 		}
+		ask(1)
 	}
 	return "", failure
 }
@@ -142,6 +180,8 @@ type request struct {
 	body         io.Reader
 	// patience is how long the node may take or give no byte.
 	patience time.Duration
+	// overdue, if set, is called whenever that has lasted for timeout.SecondOpinion.
+	overdue func()
 }
 
 var errSilent = errors.New("the node has stopped answering")
@@ -156,8 +196,14 @@ func (r *remote) stream(ctx context.Context, req request, read func(io.Reader) e
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	watchdog := time.AfterFunc(req.patience, func() { cancel(errSilent) })
-	defer watchdog.Stop()
-	stop, start := func() { watchdog.Stop() }, func() { watchdog.Reset(req.patience) }
+	reminder := time.AfterFunc(timeout.SecondOpinion, func() {
+		if req.overdue != nil {
+			req.overdue()
+		}
+	})
+	stop := func() { watchdog.Stop(); reminder.Stop() }
+	start := func() { watchdog.Reset(req.patience); reminder.Reset(timeout.SecondOpinion) }
+	defer stop()
 	if req.body != nil {
 		req.body = watched{req.body, stop, start}
 	}
@@ -172,6 +218,7 @@ func (r *remote) stream(ctx context.Context, req request, read func(io.Reader) e
 		return err
 	}
 	defer response.Close()
+	stop()
 	if err = read(watched{response, start, stop}); err == nil {
 		start()
 		_, _ = io.Copy(io.Discard, response) // Only a connection that was read to its end is used again.

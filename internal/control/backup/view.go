@@ -26,7 +26,10 @@ func (r *remote) lookEvery(ctx context.Context, age time.Duration) error {
 	wanted := time.Now().Add(-age)
 	r.looking.Lock()
 	defer r.looking.Unlock()
-	if r.lookedAt.After(wanted) {
+	r.mu.Lock()
+	fresh := r.lookedAt.After(wanted)
+	r.mu.Unlock()
+	if fresh {
 		return nil
 	}
 	began := time.Now()
@@ -38,10 +41,35 @@ func (r *remote) lookEvery(ctx context.Context, age time.Duration) error {
 	if isPartial(seen) {
 		seen = r.askOthers(ctx, asked, seen)
 	}
+	r.keep(seen, began)
+	return nil
+}
+
+// keep makes a view the current one, unless that was asked for later.
+func (r *remote) keep(seen *admin.Whereabouts, asked time.Time) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.seen, r.lookedAt = seen, began
-	return nil
+	if !asked.Before(r.lookedAt) {
+		r.seen, r.lookedAt = seen, asked
+	}
+}
+
+// glance returns a new view that most nodes had a part in, but that may lack some shards' owners.
+// It waits neither for others' looks nor for second opinions, each of which takes a second while any node is silent.
+func (r *remote) glance(ctx context.Context) (*admin.Whereabouts, error) {
+	began := time.Now()
+	_, seen, err := r.askOwn(ctx)
+	switch {
+	case err != nil:
+		return nil, err
+	case !isPartial(seen):
+		r.learn(nodeAddrs(seen))
+		r.keep(seen, began)
+	case 2*len(seen.Addrs) <= len(seen.Names):
+		err = r.look(ctx)
+		seen = r.view()
+	}
+	return seen, err
 }
 
 // askOwn passes over addresses that lead to another cluster, unless all do.
@@ -63,7 +91,9 @@ func (r *remote) askOwn(ctx context.Context) (asked string, seen *admin.Whereabo
 	}
 }
 
+// learn adds addresses in no order, as neighbours often fail together.
 func (r *remote) learn(addrs []string) {
+	rand.Shuffle(len(addrs), func(i, j int) { addrs[i], addrs[j] = addrs[j], addrs[i] })
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, addr := range addrs {
