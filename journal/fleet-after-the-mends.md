@@ -12,3 +12,8 @@ We have since mended four causes that we could show on one machine. **Were those
 One machine can't answer that. The collapse needed an owner with 119 peers and 900 hub servers on two cores, where each packet is dear, and nodes on one machine share a kernel and send cheaply.
 So the smallest cluster is the whole fleet: 120 machines of two cores in three zones, 30 of four for the load, four for the backup, and one that tells the time.
 A rehearsal on eight machines comes first, to try the scripts and to size the backup's bucket.
+
+## The second question
+
+The first run kept the 10 s through both faults, but its backup fell 55 s behind. We traced that, showed it on one machine, and mended it.
+**Does the mended backup stay within 10 s on the fleet?** One machine has neither 40 silent nodes at once nor 57 MB of log a second. The second run also has the last run's full ten minutes before its faults.
