@@ -64,7 +64,7 @@ One node with 40,000 writes a second had 96 MB of pointers added to its heap, an
 | The alarm | 50, 56 |
 | Both | 41, 42, 44, 45, 47, 48 |
 
-We left out seven runs, of all kinds but the second, in which the load itself was over 7 ms late and took far more processor time too. They had 61 to 591 ms. Two of the first row's were that late as well.
+We left out seven runs, of all kinds but the second, in which the load itself was over 7 ms late. They had 61 to 591 ms. Two of the first row's were that late as well.
 
 ## More workers
 
@@ -97,7 +97,7 @@ The rounds' own costs weigh 16 times as much in the runs of three nodes as at fu
 | Prefetching two items ahead of the work, and not in passes over 32 ([the patch](runs/rolling-prefetch.patch) applies to 5c12b349) | 11.11 µs against 11.07 with huge pages, and 14.2 against 13.7 without |
 | Sorting a lane's calls by their shards | 9.04 against 8.92 |
 | No prefetch for a shard that the run has visited already | 7.98 against 8.01, and 7.84 against 7.85 |
-| Prefetching 16 or 96 at a time | 9.19 against 9.37, and 9.31 against 9.12. Both are within what two builds differ by. |
+| Prefetching 16 or 96 at a time | 9.19 against 9.37, and 9.31 against 9.12. That is under the 3% that we take for noise. |
 | Prefetching into the second cache only | 10.8 against 9.2 |
 | Four lanes in place of eight | 8.01 against 7.89 |
 | Eight turns, each with the shards of one lane | 13.8 against 14.8 on two cores, where one turn took 11.3 |
@@ -110,11 +110,12 @@ Two turns in a lap, and turns at the same moment on all nodes, were built but ne
 
 ## What it costs, and how it was checked
 
-At 330,000 a second a turn is a burst of about 1,100 calls, and of some 200 KB for each peer. We did not time follow-ups, writes with parts, hot keys or TLS.
+At 330,000 a second a turn is a burst of about 1,100 calls, and of some 200 KB for each peer. One hot counter at 57,000 writes a second took 26.9 and 24.6 µs against 25.1 and 25.0, with a median of 24 ms against 25 and 26, in runs in turn on four crowded cores.
+Its clients with bad links had medians of 3.7 and 2.9 s against 2.5, which two runs can't tell from noise. We did not time follow-ups, writes with parts or TLS.
 A node with under 400 calls in a lap has no turns, and neither has an overloaded one.
 
 The simulator's loads are too small for turns. We ran 1,000 of its seeds, and some of its other families, with that threshold at 0 and a lap that changed between 0 and 15 ms.
-A drill of a kill and two pauses ran with a threshold of 10. Both passed.
+Two drills of kills and pauses ran with a threshold of 10, one of them with TLS and follow-ups. All passed.
 
 ## What stands in the way
 
