@@ -54,7 +54,7 @@ func (s *Store) tryRemainingEvents(shard uint32, key, field string, first, last 
 	// Beyond the head's positions, the segments may still have events of an earlier history of that name.
 	history := fields.HistoryOf(head, field, 0)
 	for first, last = max(first, history.First), min(last, history.Length); first <= last; {
-		events, err := r.events(s.tables, key, field, first, last)
+		events, err := r.events(s.tables, key, field, first, min(last, first+api.MaxPageEvents-1))
 		var lacks state.Gap
 		if missing, ok := errors.AsType[*hole](err); ok && r.hasHoles {
 			lacks = state.Gap{First: missing.first, Next: missing.last + 1}

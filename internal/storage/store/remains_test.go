@@ -42,6 +42,19 @@ func TestAShardWithHolesGivesTheEventsAroundThem(t *testing.T) {
 	require.NoError(t, d.failure.check())
 }
 
+func TestAPageOfRemainingEventsIsBoundedByTheirNumber(t *testing.T) {
+	t.Parallel()
+	d := openDepot(t, newMemDisk(), 1)
+	defer d.Close()
+	for position := range uint64(api.MaxPageEvents + 1) {
+		d.append(0, 1+position, 0, "history")
+	}
+	d.setLength(0, api.MaxPageEvents+1)
+	page, err := d.RemainingEvents(0, d.keys[0], "history", 1, math.MaxUint64)
+	require.NoError(t, err)
+	require.Equal(t, api.MaxPageEvents, len(page))
+}
+
 func TestAFillerMakesACopyWhole(t *testing.T) {
 	t.Parallel()
 	d, disk := spoiltDepot(t)
