@@ -18,3 +18,7 @@ Nodes of 1.4.0 tell ages by the old rule, so a life can still be short during an
 **Test.** The `TestALifeCountsFromACommit...` in `verify/sim`, and `TestALifeCountsFromACommitThatWaitedInAQueue` in `engine/owner`. Every seed now also counts each life from when its write applied.
 That check found one more case: the owner read a large record's new deadline from a head that it had already given to the cache, and so could miss it. It now reads what it logs.
 It also showed that the owner and its heir each took a second. They now share one.
+
+**The check of the odometer's pace.** After this fix, seed 7000000000000002360 failed it, because a write with a time to live had waited 7.7 s outside the log. The check was then made to rest on the owner's word that such a write waits.
+An independent test found that the seed broke no promise, but that the check had become blind: with an owner that believed in a wait for 40 entries too long, it caught nothing, where it had caught 5 seeds of 60.
+So it now takes that word only while the simulator itself knows of such a write or follow-up that has yet to end. It catches that planted fault again, and the seed passes. A rest still ends the whole spell, and so forgives a loss of any size.

@@ -2,8 +2,10 @@ package sim
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
+	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/engine/raftlog"
 	"github.com/parcelwise/waybill/internal/engine/shard"
@@ -81,11 +83,29 @@ func (w *world) mayStand(l *ledger, owner *shard.Replica) bool {
 			note(e.EntryID)
 		}
 	}
-	if len(waiting) == 0 && owner.DeadlineWaits() {
+	if len(waiting) == 0 && owner.DeadlineWaits() && w.owesDeadline(l) {
 		note(raftlog.EntryID{}) // The owner keeps it out of the log until the links have room.
 	}
 	s.waiting = waiting
 	return s.opened != 0 && w.now < s.opened+timeout.Longest || w.now-waitsFrom >= time.Second-2*watchPeriod
+}
+
+// owesDeadline reports whether some write or follow-up with a time to live for the shard has yet to end.
+func (w *world) owesDeadline(l *ledger) bool {
+	sets := func(key string, ops []*api.Op) bool {
+		return slices.ContainsFunc(ops, func(op *api.Op) bool { return op.GetExpire() != nil }) && w.ledgerOf(key) == l
+	}
+	for _, wr := range w.writes {
+		if !wr.followsUp && wr.recorded == nil && wr.final == nil && !wr.expired && sets(wr.request.Key, wr.request.Ops) {
+			return true
+		}
+	}
+	for _, f := range w.followUps {
+		if f.number != 0 && f.done == nil && sets(f.then.Key, f.then.Ops) {
+			return true
+		}
+	}
+	return false
 }
 
 func hasDeadline(e raftlog.Entry) bool {
