@@ -100,3 +100,19 @@ func TestHolesAreNotFilledFromAnEarlierHistoryOfTheirName(t *testing.T) {
 	q.awaitStatus("1 of 4 shards are damaged on n1,n2")
 	q.recoverAllBut(0, renewed)
 }
+
+func TestARecoveryWaitsForASoundCopyThatIsTooOldToGiveEvents(t *testing.T) {
+	effort.SkipUnlessThorough(t)
+	t.Parallel()
+	q := newQueues(t, buildCommit(t, releaseWithHoles))
+	q.Node("n1").Argv[0], q.Node("n2").Argv[0] = binary, binary
+	q.leaveBehind("harmed/", func() string {
+		q.add(queueKey(0, "later/"))
+		return queueKey(0, "later/")
+	})
+	q.awaitStatus("1 of 4 shards are damaged on n1,n2")
+	begin(t, nil, "shard", "recover", "--accept-loss", "--addr", q.Addresses()[0]).fails("n3 may have events that shard 0 lacks here")
+	q.Node("n3").Argv[0] = binary
+	q.restart(q.Node("n3"))
+	q.requireEveryReplicaWhole()
+}

@@ -172,7 +172,7 @@ func printHoles(cmd *cobra.Command, client *admin.Client, loss backup.Loss) erro
 		fmt.Fprintf(out, "shard %d: lost: key %q, field %q, events %d to %d\n", loss.Shard, h.Key, h.Field, h.First, h.Last)
 	})
 	if err == nil {
-		fmt.Fprintf(out, "shard %d: the copy on %s is damaged. It lacks %d events that no other copy has, and the recovery keeps all the rest\n", loss.Shard, loss.Survivor, count)
+		fmt.Fprintf(out, "shard %d: the copy on %s is damaged. It lacks %d events that no other copy can give it, and the recovery keeps all the rest\n", loss.Shard, loss.Survivor, count)
 	}
 	return err
 }

@@ -145,7 +145,7 @@ func (n *Node) newFilling(ctx context.Context, id uint32) (*filling, error) {
 func (f *filling) meet(node cluster.Node) error {
 	reply, summary, err := f.ask(node, &fillQuery{})
 	if errors.Is(err, errUnknownQuery) {
-		return nil // It runs 1.4.0, which can't give single events.
+		return fmt.Errorf("%s may have events that shard %d lacks here, but its version can't give them: upgrade it first", node.Name, f.own.Shard)
 	} else if err != nil || reply.Summary == nil {
 		return err
 	}

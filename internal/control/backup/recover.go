@@ -37,7 +37,7 @@ type Loss struct {
 	Unsure []shard.UnsureWrite
 	// Overwritten counts the survivor's writes that another node knows never to have committed. They are left out.
 	Overwritten int
-	// HasHoles means that the survivor lacks some events. EachHole lists those that no other copy has either.
+	// HasHoles means that the survivor lacks some events. EachHole lists those that no other copy can give it.
 	HasHoles bool
 	// SetAside says which nodes may have more of it in data that they set aside. It is the same for all the losses of one look.
 	SetAside []string
