@@ -38,6 +38,11 @@ It tells how things stood when it was written. The [docs](../docs) say what is t
 | [Collections](collections.md) | What collections and huge pages cost a busy node, and why its buffers stay in the heap |
 | [The peak](the-peak.md) | The current account of a write's microseconds and milliseconds at 400,000 a second, and what stands in the way |
 | [The CPU of format 9](cpu-of-format-9.md) | Where each microsecond of a write goes, a cheaper encoder, and what an entry costs |
+| [The backlog that never ended](lasting-backlog.md) | What started it, and why a node stood still with idle cores |
+| [One turn for all shards](one-turn.md) | Why a busy node decides its writes in bursts, and how its rounds sleep through no collection |
+| [What is left of the owner's part](owners-rest.md) | Three small gains, a busy node's garbage, and what lost |
+| [A cheaper encoder, with shared runs](shared-runs.md) | Runs of a fixed size that shapes share, and why a plain shared log gains nothing |
+| [Cheaper merges, and a checkpoint that can catch up](direct-coding.md) | Heads that are merged without being decoded, and a checkpoint on three goroutines |
 | [A hot shard](hot-shard.md) | Why the others waited |
 | [Checkpoints that read nothing](blind-checkpoints.md) | Deadlines, erasures and trims on an old store |
 | [The disk is the wall](disk-bytes.md) | A write's bytes made long runs worse than in 1.1.0, and what compression wins back |
@@ -132,6 +137,7 @@ It tells how things stood when it was written. The [docs](../docs) say what is t
 | [What a request costs the port](port.md) | Fetching ahead and one pass over the bytes. The kernel was at its floor |
 | [Fewer, fuller client packets](fuller-packets.md) | Only waiting longer won |
 | [Clients' packets under strain, and strong reads](packets-under-strain.md) | Packets emptied when a node fell behind. Lone requests got no cheaper |
+| [Sending for the turn](sending-for-the-turn.md) | A count of the clients' packets, and why a hub server holds each until just before its node's turn |
 | [Resending on evidence](resending-on-evidence.md) | The client asks, and does not guess |
 | [The library's first retries](client-retries.md) | Time-outs, and writes that nobody waits for |
 | [What proved awkward in the Go library](library-under-hard-use.md) | Starting offline, saving ids, and writes that end unsent |

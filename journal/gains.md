@@ -111,6 +111,28 @@ Each benchmark sees one part of a write. `Rounds` is the engine of three nodes, 
 
 [A later page](write-cost.md#what-each-change-gained) goes on with this table.
 
+These changes came after 1.4.0. Figures are for a write on three replicas.
+
+| The change | What it gains by itself | Measured by |
+|---|---|---|
+| All owners get their calls in one turn, and forwarded calls wait at the owner | 30.7 to 26.3 µs, with a lap of 12 ms and 3 ms more delay in all. At the same lap, about 1.4 µs of the engine's 11 | [Two runs each](one-turn.md#what-it-gains) |
+| The rounds sleep on a timer of the kernel, and a turn begins on time | 2 ms of the median, and 8 of the p99 | [Four crowded cores](one-turn.md#sleeping-on-time) |
+| More workers for a turn's rounds | 2.4 ms of the median and 4 of the p99, for up to 0.4 µs | [The same](one-turn.md#each-change-to-the-waits-by-itself) |
+| The end of a sync wakes the rounds | 0.4 ms of the median, which is near the noise | The same |
+| A hub server sends just before its node's turn | About 10% fewer packets, and 0 to 0.9 µs, for 1 to 2 ms of the p99 | [Single runs](sending-for-the-turn.md) |
+| A round that has made many replies wakes the pollers | 0.75 ms of the median | The same |
+| A pass counts its calls at once, and replies stay in the stream's memory | 0.15 µs | The same |
+| Tables are coded directly, and merges move heads without decoding them | Half of the tree's merges, and 9% of a checkpoint | [A replay, side by side](direct-coding.md) |
+| Completion records that expire soon are neither merged nor read | 12% of the store over five minutes, and nothing where outcomes are kept for days | [The same](direct-coding.md#completion-records) |
+| A checkpoint that lags uses up to three goroutines | Half its time on the clock, for a third more processor time while it lags | [The same](direct-coding.md#a-checkpoint-that-lags) |
+| Smaller slices of filters, fewer copies, and a later yield | About 5% of a checkpoint, which is near the noise | [The same](direct-coding.md#what-each-change-gains) |
+| The encoder checks a write against shared runs of a fixed size | 0.6 µs | [Clusters side by side](shared-runs.md#what-each-change-gains) |
+| The long log's tape is read once, and a loan's texts are fetched ahead | 0.1 and 0.08 µs | The same |
+| The encoder reads lengths inline, and an entry's times have their own signature | 10% of the encoder, and 7% more under the aged load | The same |
+| A router is polled only for a late forward | 0.08 µs (0.02 to 0.13) | [Pairs of `Rounds`](owners-rest.md#what-each-change-gains) |
+| An entry confirms the reads just before it | 0.08 µs, which is within the noise | The same |
+| Less garbage from hot shards, tapes and checkpoints | 311 to 209 MB for 2.6 million writes | The same |
+
 What was measured and never built, or built and never kept, is on each page: [writing an event once](events-once.md), [replicating by the packet](by-the-packet.md#the-last-step-built),
 [pinned lanes and one loop](threads.md#what-lost), and [one connection for a hub server](fuller-packets.md#one-connection-for-a-hub-server).
 

@@ -7,10 +7,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 
 - [busy-scanners-catch-up-late](busy-scanners-catch-up-late.md)
 - [cold-page-reads-every-table](cold-page-reads-every-table.md)
-- [damage-and-rollback-lose-a-write](damage-and-rollback-lose-a-write.md)
 - [dead-joiners-and-one-death](dead-joiners-and-one-death.md)
-- [deferred-follow-ups-have-no-age](deferred-follow-ups-have-no-age.md)
-- [delivered-follow-up-blocks-a-record](delivered-follow-up-blocks-a-record.md)
 - [early-removal-spoils-the-old-disk](early-removal-spoils-the-old-disk.md)
 - [id-reused-on-another-shard](id-reused-on-another-shard.md)
 - [idle-node-feeds-its-ballast-to-a-writer](idle-node-feeds-its-ballast-to-a-writer.md)
@@ -18,7 +15,6 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [lost-nodes-started-on-fast-clocks](lost-nodes-started-on-fast-clocks.md)
 - [mending-sets-old-nodes-aside](mending-sets-old-nodes-aside.md)
 - [moving-load-overtakes-after-an-outage](moving-load-overtakes-after-an-outage.md)
-- [new-id-waits-for-a-plain-write](new-id-waits-for-a-plain-write.md)
 - [overload-loses-goodput](overload-loses-goodput.md)
 - [ownerless-shard-puts-off-deadlines](ownerless-shard-puts-off-deadlines.md)
 - [paced-median-is-late](paced-median-is-late.md)
@@ -26,7 +22,6 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [reboot-without-a-region-sinks-the-rate](reboot-without-a-region-sinks-the-rate.md)
 - [recovered-gap-stops-an-import](recovered-gap-stops-an-import.md)
 - [recovery-on-mended-clocks](recovery-on-mended-clocks.md)
-- [recovery-takes-one-harmed-copy](recovery-takes-one-harmed-copy.md)
 - [restart-on-tmpfs-takes-the-reserve](restart-on-tmpfs-takes-the-reserve.md)
 - [restore-of-mended-clocks](restore-of-mended-clocks.md)
 - [restore-on-slow-clocks](restore-on-slow-clocks.md)
@@ -35,15 +30,12 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [running-copy-stops-real-nodes](running-copy-stops-real-nodes.md)
 - [slow-heir-puts-off-deadlines](slow-heir-puts-off-deadlines.md)
 - [slow-link-puts-off-deadlines](slow-link-puts-off-deadlines.md)
-- [slow-shard-keeps-all-ids](slow-shard-keeps-all-ids.md)
 - [small-log-overtakes-a-quick-consumer](small-log-overtakes-a-quick-consumer.md)
-- [sound-replica-too-far-behind](sound-replica-too-far-behind.md)
 - [starved-node-holds-writes](starved-node-holds-writes.md)
 - [starved-nodes-start-slowly](starved-nodes-start-slowly.md)
 - [sweep-misses-limits](sweep-misses-limits.md)
 - [thin-route-is-braided](thin-route-is-braided.md)
 - [two-bad-disks-lose-a-write](two-bad-disks-lose-a-write.md)
-- [two-dead-shards-close-the-spare-queue](two-dead-shards-close-the-spare-queue.md)
 - [upgraded-record-loses-sound-events](upgraded-record-loses-sound-events.md)
 - [write-takes-more-bytes](write-takes-more-bytes.md)
 - [wrong-names-outlast-a-cut](wrong-names-outlast-a-cut.md)
@@ -62,7 +54,6 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [cut-after-a-leap-without-a-lineage](cut-after-a-leap-without-a-lineage.md)
 - [cut-after-a-small-leap](cut-after-a-small-leap.md)
 - [dead-home-stops-healthy-shards](dead-home-stops-healthy-shards.md)
-- [deadline-counts-from-the-decision](deadline-counts-from-the-decision.md)
 - [do-without-gives-up-a-paused-witness](do-without-gives-up-a-paused-witness.md)
 - [drill-loses-its-room](drill-loses-its-room.md)
 - [early-clock-expires-young-write](early-clock-expires-young-write.md)
@@ -93,6 +84,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [outbox-stops-on-long-results](outbox-stops-on-long-results.md)
 - [overload-leaves-requests-unanswered](overload-leaves-requests-unanswered.md)
 - [recovery-applies-a-refused-write](recovery-applies-a-refused-write.md)
+- [recovery-passes-over-a-sound-copy](recovery-passes-over-a-sound-copy.md)
 - [rehearsed-disk-overrules-sound-nodes](rehearsed-disk-overrules-sound-nodes.md)
 - [restore-takes-a-rehearsals-revocations](restore-takes-a-rehearsals-revocations.md)
 - [retired-key-expires-an-absent-write](retired-key-expires-an-absent-write.md)
@@ -105,10 +97,11 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [shard-goes-back-in-silence](shard-goes-back-in-silence.md)
 - [slow-region-keeps-its-shards](slow-region-keeps-its-shards.md)
 - [slow-shard-fills-the-window](slow-shard-fills-the-window.md)
+- [slow-shard-keeps-all-ids](slow-shard-keeps-all-ids.md)
 - [slow-syncs-pass-ten-seconds](slow-syncs-pass-ten-seconds.md)
 - [snapshots-depose-their-sender](snapshots-depose-their-sender.md)
+- [sound-replica-too-far-behind](sound-replica-too-far-behind.md)
 - [starting-node-trusts-own-clock](starting-node-trusts-own-clock.md)
-- [stranger-refuses-for-good](stranger-refuses-for-good.md)
 - [token-ends-mid-queue-loses-write](token-ends-mid-queue-loses-write.md)
 - [token-returns-after-a-long-outage](token-returns-after-a-long-outage.md)
 - [undone-write-passes-a-later-one](undone-write-passes-a-later-one.md)
@@ -200,6 +193,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [cut-is-of-no-moment](cut-is-of-no-moment.md)
 - [cut-line-swallows-a-change](cut-line-swallows-a-change.md)
 - [cut-off-node-tells-an-old-time](cut-off-node-tells-an-old-time.md)
+- [damage-and-rollback-lose-a-write](damage-and-rollback-lose-a-write.md)
 - [damaged-backup-hides-sound-one](damaged-backup-hides-sound-one.md)
 - [damaged-linked-backup-is-passed-over](damaged-linked-backup-is-passed-over.md)
 - [dark-zone-holds-typescript](dark-zone-holds-typescript.md)
@@ -224,8 +218,11 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [dead-shards-stop-the-copy](dead-shards-stop-the-copy.md)
 - [dead-successor-keeps-a-drained-node-unseated](dead-successor-keeps-a-drained-node-unseated.md)
 - [dead-voter-wears-out-the-keepers](dead-voter-wears-out-the-keepers.md)
+- [deadline-counts-from-the-decision](deadline-counts-from-the-decision.md)
 - [default-memory-passes-the-container](default-memory-passes-the-container.md)
+- [deferred-follow-ups-have-no-age](deferred-follow-ups-have-no-age.md)
 - [delete-removes-a-folder-under-a-put](delete-removes-a-folder-under-a-put.md)
+- [delivered-follow-up-blocks-a-record](delivered-follow-up-blocks-a-record.md)
 - [detach-takes-a-real-directory](detach-takes-a-real-directory.md)
 - [detached-copy-revokes-real-tokens](detached-copy-revokes-real-tokens.md)
 - [dev-raises-erase-within](dev-raises-erase-within.md)
@@ -319,6 +316,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [go-driver-hides-bugs](go-driver-hides-bugs.md)
 - [go-failed-save-loses-its-place](go-failed-save-loses-its-place.md)
 - [go-forgets-an-abandoned-part](go-forgets-an-abandoned-part.md)
+- [go-library-leaves-stale-requests-in-the-kernel](go-library-leaves-stale-requests-in-the-kernel.md)
 - [go-list-stays-on-refusing-node](go-list-stays-on-refusing-node.md)
 - [go-newest-zero-gives-one](go-newest-zero-gives-one.md)
 - [go-page-waits-for-a-renewal](go-page-waits-for-a-renewal.md)
@@ -408,6 +406,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [leap-ends-an-early-writes-wait](leap-ends-an-early-writes-wait.md)
 - [learned-address-other-cluster](learned-address-other-cluster.md)
 - [learner-says-nothing](learner-says-nothing.md)
+- [lease-shrinks-between-bursts](lease-shrinks-between-bursts.md)
 - [leaving-voter-ready-while-behind](leaving-voter-ready-while-behind.md)
 - [left-out-disk-vouches](left-out-disk-vouches.md)
 - [link-to-a-cluster-stops-restore](link-to-a-cluster-stops-restore.md)
@@ -437,6 +436,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [many-reads-stall-typescript-client](many-reads-stall-typescript-client.md)
 - [many-records-fill-their-own-link](many-records-fill-their-own-link.md)
 - [many-retries-overtaken](many-retries-overtaken.md)
+- [many-small-events-cannot-be-filled](many-small-events-cannot-be-filled.md)
 - [many-trimmed-histories](many-trimmed-histories.md)
 - [may-stop-misses-a-cut](may-stop-misses-a-cut.md)
 - [memory-high-is-ignored](memory-high-is-ignored.md)
@@ -468,6 +468,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [new-disk-ready-while-shard-is-ownerless](new-disk-ready-while-shard-is-ownerless.md)
 - [new-entry-takes-an-old-age](new-entry-takes-an-old-age.md)
 - [new-id-waits-for-a-dead-shard](new-id-waits-for-a-dead-shard.md)
+- [new-id-waits-for-a-plain-write](new-id-waits-for-a-plain-write.md)
 - [new-record-waits-for-old-outage](new-record-waits-for-old-outage.md)
 - [new-voter-has-no-statement](new-voter-has-no-statement.md)
 - [newest-zero-gives-oldest](newest-zero-gives-oldest.md)
@@ -617,6 +618,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [recovery-on-one-slow-clock](recovery-on-one-slow-clock.md)
 - [recovery-passes-over-a-stuck-move](recovery-passes-over-a-stuck-move.md)
 - [recovery-refuses-an-applied-write](recovery-refuses-an-applied-write.md)
+- [recovery-takes-one-harmed-copy](recovery-takes-one-harmed-copy.md)
 - [recovery-waits-for-its-own-survivor](recovery-waits-for-its-own-survivor.md)
 - [refill-on-a-full-disk](refill-on-a-full-disk.md)
 - [refill-waits-for-an-unrelated-node](refill-waits-for-an-unrelated-node.md)
@@ -796,6 +798,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [stranger-404-ends-backup](stranger-404-ends-backup.md)
 - [stranger-answers-for-dead-node](stranger-answers-for-dead-node.md)
 - [stranger-ends-last-copy](stranger-ends-last-copy.md)
+- [stranger-refuses-for-good](stranger-refuses-for-good.md)
 - [stray-map-far-ahead](stray-map-far-ahead.md)
 - [stuck-node-keeps-its-batches](stuck-node-keeps-its-batches.md)
 - [stuck-node-never-replaced](stuck-node-never-replaced.md)
@@ -826,6 +829,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [two-cut-rebuilds-refuse-a-third](two-cut-rebuilds-refuse-a-third.md)
 - [two-cuts-of-one-time](two-cuts-of-one-time.md)
 - [two-dead-joiners-stop-a-lone-node](two-dead-joiners-stop-a-lone-node.md)
+- [two-dead-shards-close-the-spare-queue](two-dead-shards-close-the-spare-queue.md)
 - [two-kinds-in-one-op](two-kinds-in-one-op.md)
 - [two-names-one-outbox](two-names-one-outbox.md)
 - [two-recoveries-both-serve](two-recoveries-both-serve.md)
