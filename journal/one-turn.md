@@ -116,6 +116,7 @@ A node with under 400 calls in a lap has no turns, and neither has an overloaded
 
 The simulator's loads are too small for turns. We ran 1,000 of its seeds, and some of its other families, with that threshold at 0 and a lap that changed between 0 and 15 ms.
 Two drills of kills and pauses ran with a threshold of 10, one of them with TLS and follow-ups. All passed.
+The simulator has since got [seeds with turns](../internal/verify/sim/families.md#turns). They lift the threshold by the core's configuration, since the table of limits holds whole numbers above 0, and a simulated lap has less than one call.
 
 ## What stands in the way
 

@@ -32,6 +32,8 @@ type turns struct {
 	rate        float64
 	counted     int
 	countedFrom time.Duration
+	// eager is Config.EagerTurns.
+	eager bool
 }
 
 type turnOfShard struct {
@@ -51,7 +53,7 @@ func (t *turns) begin(now, lap time.Duration) {
 	if passed := now - t.countedFrom; passed >= countingTime {
 		t.rate, t.counted, t.countedFrom = float64(t.counted)/passed.Seconds(), 0, now
 	}
-	if t.rate*lap.Seconds() < worthALap {
+	if t.rate*lap.Seconds() < worthALap && !t.eager {
 		lap = 0
 	}
 	t.lap = lap
@@ -65,6 +67,18 @@ func (t *turns) due() time.Duration { return t.last + t.lap }
 
 // Turn returns when the last turn was due, and the lap. That is 0 while each round is a turn.
 func (c *Core) Turn() (last, lap time.Duration) { return c.turns.last, c.turns.lap }
+
+// EachHeld shows the calls that wait for the next turn. A visitor is one from another node.
+func (c *Core) EachHeld(visit func(shard uint32, held *call.Call, visitor bool)) {
+	for _, l := range c.lanes {
+		for _, a := range l.early.calls {
+			visit(a.slot.shard, a.call, false)
+		}
+		for _, a := range l.early.visitors {
+			visit(a.slot.shard, a.call, true)
+		}
+	}
+}
 
 // holds counts a call that has not come by another node, and reports whether it must wait.
 func (t *turns) holds(shard uint32) bool {

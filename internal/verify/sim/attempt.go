@@ -164,6 +164,9 @@ func (w *world) submit(m *machine, request *api.Request, wr *write, then func(*a
 	}
 	a.call.Sender = call.SenderOfClient(a.call.Brief().Client())
 	p.input.Calls = append(p.input.Calls, &a.call.Call)
+	if w.shape.turns {
+		p.laps.arrived = append(p.laps.arrived, a)
+	}
 	p.wake()
 	return a
 }

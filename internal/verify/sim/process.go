@@ -37,6 +37,8 @@ type process struct {
 	// atEnd has what must happen if the process ends.
 	atEnd []func()
 
+	laps laps
+
 	contacts
 	// These are what the checkers saw of the last round, which was at roundWas. The last one that told the time was at toldAt.
 	roundWas, toldAt time.Duration
@@ -118,7 +120,7 @@ func (p *process) round() {
 	}
 	w.beginRound(p)
 	in.Mono, in.Wall, in.ReadWait = p.mono(), p.machine.wall(), p.machine.readWait
-	in.Space = p.machine.space
+	in.Space, in.Lap = p.machine.space, p.lap()
 	in.Boot = in.Mono + p.machine.slept()
 	if err := p.core.Round(&in); err != nil {
 		p.machine.fail(err)
@@ -134,4 +136,5 @@ func (p *process) round() {
 		p.wake()
 	}
 	w.inspect(p)
+	w.checkTurns(p, in.Mono)
 }

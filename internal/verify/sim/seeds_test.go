@@ -61,7 +61,7 @@ func (s *tally) add(result Result) bool {
 func (s *tally) String() string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "%d seeds, %d failed, %v of simulated time\n", s.runs, s.failures, s.elapsed.Round(time.Second))
-	for _, mark := range slices.Concat(Marks, ClockMarks, AnyClockMarks, TightMarks, FollowUpMarks, PartMarks, PartDisasterMarks, FeedMarks, ChangeMarks, RecoveredMarks, ForkMarks, DarkMarks, AwayMarks, TrustMarks, RepairMarks, ImportMarks, []Mark{FollowUpDeferred, OrderAcrossHomes, KeepersGivenUp, FollowUpRestored}) {
+	for _, mark := range slices.Concat(Marks, ClockMarks, AnyClockMarks, TightMarks, FollowUpMarks, PartMarks, PartDisasterMarks, FeedMarks, ChangeMarks, RecoveredMarks, ForkMarks, DarkMarks, AwayMarks, TrustMarks, RepairMarks, ImportMarks, TurnMarks, []Mark{FollowUpDeferred, OrderAcrossHomes, KeepersGivenUp, FollowUpRestored}) {
 		fmt.Fprintf(&text, "%12d  %s\n", s.reached[mark], mark)
 	}
 	for _, mark := range storeMarks {

@@ -88,6 +88,8 @@ type shape struct {
 	hasty bool
 	// balanced is for a story in which the real balancer edits the map.
 	balanced bool
+	// turns gives the nodes laps, in which calls wait for their owners' turn.
+	turns bool
 	// limits has the values of those that are shrunk.
 	limits [limit.Count]int
 }
@@ -100,6 +102,7 @@ func drawShape(d dice) shape {
 		format: d.format,
 		parts:  d.parts,
 		draft:  d.draft,
+		turns:  d.turns,
 		window: pick(d, 2*time.Second, 4*time.Second, 8*time.Second, 20*time.Second, 2*time.Minute),
 
 		segmentSize:    pick[int64](d, 256, 2048, 8192),

@@ -370,16 +370,18 @@ type dice struct {
 	format formatPlan
 	// parts is set by adding WithParts as well, and draft by InDraftFormat.
 	parts, draft bool
+	// turns is set by adding WithTurns.
+	turns bool
 }
 
 func newDice(seed uint64) dice {
-	return dice{rand.New(rand.NewPCG(seed, 0x77617962696c6c)), seed/Darkness%2 == 1, formatPlanOf(seed), hasParts(seed), inDraftFormat(seed)}
+	return dice{rand.New(rand.NewPCG(seed, 0x77617962696c6c)), seed/Darkness%2 == 1, formatPlanOf(seed), hasParts(seed), inDraftFormat(seed), hasTurns(seed)}
 }
 
 // newShapeDice is for a story that is played twice from the seed's own dice, and so needs others to draw its shape.
 func newShapeDice(seed uint64) dice {
 	d := newDice(^seed)
-	d.format, d.parts, d.draft = formatPlanOf(seed), hasParts(seed), inDraftFormat(seed)
+	d.format, d.parts, d.draft, d.turns = formatPlanOf(seed), hasParts(seed), inDraftFormat(seed), hasTurns(seed)
 	return d
 }
 
