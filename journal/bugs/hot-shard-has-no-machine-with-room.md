@@ -1,0 +1,20 @@
+# hot-shard-has-no-machine-with-room
+
+**State.** Open. No answer is wrong.
+
+**Found by** [the second of two runs on 120 machines of two cores](../fleet-after-the-mends.md).
+
+**How it shows.** The hottest counter has 5,500 writes a second from 900 hub servers. Its writes waited up to 13 s with no fault, 14 s when its owner was paused, and 85 s when a zone was then cut off.
+The other shards on its three machines waited up to 59 s. The backlog lasted until the load ended, 30 s after the zone's return. The rest of the fleet kept its rate.
+
+**Cause.** [These are its three replicas' figures](../runs/fleet/mended-2/hot-replicas.csv).
+
+1. That shard alone left machine 79 with 3% idle time. The node had 23% of it, the host withheld 26%, and the tunnel and the kernel had the rest. A round took 40 to 200 ms.
+   Machine 39's host withheld 40 to 65%. So only machine 119 could carry the shard, and both faults took that one away.
+2. Ownership did not stay there even without faults. The shard had been through 16 terms by then, as machine 79 stopped judging itself slow whenever it was rid of the shard, and took it back.
+3. At second 618 every node began to merge its first 64 runs of event files. A merge may always go at the store's least speed, which is ten times what these nodes' writes need, and it took a fifth of each machine.
+4. Once the backlog stood, copies came at 10,000 a second and more. Reading and refusing those took the time that was left, so rounds took up to 3.5 s, and machine 79 decided as few as 700 writes a second.
+
+The first run's machines had more room, and it ended before the merge. Its longest wait in the same faults was 6.5 s.
+
+**To try.** [Relays](../fleet-in-turn.md#three-designs) take a quarter of the hot owner's packets away. A merge could keep to the pace of the writes while rounds are late. A node could refuse to take back a shard that it has just failed to carry.
