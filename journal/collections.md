@@ -66,6 +66,27 @@ So we had the node start each collection itself, and had rounds and pollers slee
 With a collection forced every 3 s, at 220,000 writes a second for 10 s with a fixed delay of 9 ms and the data in memory, the p99 was 30, 34 and 30 ms against 24, 25 and 24. The longest waits were 65 to 80 ms against 44 to 49.
 We suppose that four sleepers in the kernel idle all four processors until Go takes them back. But that build also had all the changes above, so the early making of pages is not ruled out as the cause. We have not run them apart.
 
+## Go begins a collection only 8 MiB short of its goal
+
+At 420,000 writes a second, most of the bad seconds in a run of five minutes began with a collection and a round of 32 to 64 ms. We traced one node with one replica, four cores and the data in memory, at 150,000 to 200,000 writes a second.
+**We found two causes, but have not shown that removing them lowers the p99.** We did not trace a node of three at the full load.
+
+- **The marking takes one processor of four,** for 20 to 25 ms on a node with room and 55 to 65 ms on a full one. On the full node no idle processor helped, and a lane's workers waited up to 14 ms for a processor. The world stopped for less than 1 ms.
+- **Go leaves no room for a burst.** It began at 819 of 827 MiB. The node made 13 MiB of garbage a second, but a tenth of that came just before another 4 MiB or more within 50 ms. As the heap nears its goal, whoever allocates must help to mark.
+  Two of seven collections that Go began had 5 and 13 ms of such help, and both ended within 1 MiB of their goal. One of them met a survey of the nodes. Five that we forced far below the goal had 1.3 ms at most.
+
+[A patch](runs/runway-for-collections.patch) for 68e7e300 answers both. A busy node collects its heap at today's size, and sets Go's goal an eighth higher. A checkpoint rests during the marking, unless it is far behind.
+One process took three ways in turn, at 80,000 writes a second for four minutes, with a collection for about every 30 MiB of garbage. Where the node began it, Go's goal was 200 MiB higher.
+
+| Who begins the collection | Collections | Help with marking, ms (median, mean) | Longest round, ms (median) |
+|---|--:|--:|--:|
+| Go | 59 | 5.6, 20.7 | 35 |
+| The node | 53 | 0.2, 1.2 | 46 |
+| The node, and the checkpoint rests | 61 | 0.3, 1.1 | 36 |
+
+The help is gone, but the rounds are no shorter. **The machine had six busy threads for each core,** so the marking took 150 to 190 ms, the node was mostly in a backlog, and the rounds waited for the kernel. That run can't judge waits either way.
+So the patch is not applied. It needs a run of five minutes on a quiet machine, and one on nodes with one and two cores. `GODEBUG=gctrace=1` shows the help as the second number of its part `ms cpu`.
+
 ## What we did not do
 
 - **Pages are not made before the first request.** That would give every idle node 800 MiB. They are made in the first second or so of heavy traffic, ahead of the heap's growth. An overloaded node still makes them slowly.
