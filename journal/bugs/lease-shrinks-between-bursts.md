@@ -9,7 +9,7 @@
 **Cause.** The lease is four times what trips have lately taken, and "lately" was under a second. A full link's trips are long in bursts, which come seconds apart. So the lease had shrunk again by the next burst,
 and it went on shrinking during it, as no trip ended.
 
-**Fix.** While most of a node's links are late, its lease shortens by at most a tenth of the time that passes (`liveness/pace.go`). Once they are sound, it is as short as before at once.
+**Fix.** While most of a node's links are [over 0.1 s late](slow-lease.md), its lease shortens by at most a tenth of the time that passes (`liveness/pace.go`). Once they are sound, it is as short as before at once.
 
 **Cost.** While links stay late, a node that fails within half a minute of a burst is left after up to 4 s.
 

@@ -61,3 +61,29 @@ func TestALateLinkKeepsContactThroughASecondBurst(t *testing.T) {
 	carry(4*time.Second, 1)
 	carry(2*time.Second, 20)
 }
+
+func TestAPauseIsFoundQuicklyAfterABurstOnALinkWithinThePromise(t *testing.T) {
+	const step = 5 * time.Millisecond
+	p := livePair(t)
+	var queue [][2]liveness.Heartbeat
+	carry := func(d, oneWay time.Duration) {
+		for range d / step {
+			p.wait(step)
+			queue = append(queue, [2]liveness.Heartbeat{p.a.Heartbeat(2, 0), p.b.Heartbeat(1, 0)})
+			for ; len(queue) > int(oneWay/step); queue = queue[1:] {
+				p.b.Receive(1, &queue[0][0], identity.Sound, p.now)
+				p.a.Receive(2, &queue[0][1], identity.Sound, p.now)
+			}
+		}
+	}
+	carry(time.Second, 0)
+	carry(2*time.Second, 40*time.Millisecond)
+	carry(3*time.Second, 400*time.Millisecond)
+	carry(6*time.Second, 40*time.Millisecond)
+	p.True(p.a.InContact(2))
+	p.True(p.a.LinksLate())
+	for range 12 {
+		p.wait(timeout.Heartbeat)
+	}
+	p.False(p.a.InContact(2))
+}

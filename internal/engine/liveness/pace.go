@@ -100,7 +100,7 @@ func smooth[T time.Duration | float64](mean, next T) T {
 	return (mean*(smoothing-1) + next) / smoothing
 }
 
-// contactFall is the most by which one review shortens the time-out while links are late.
+// contactFall is the most by which one review shortens the time-out while links are later than queueTime.
 const contactFall = timeout.Heartbeat / 10
 
 // review works out what a majority takes, with this node and without it.
@@ -130,8 +130,8 @@ func (t *Table) review() {
 	}
 	// A full link's trips vary by much, as a large message goes whole.
 	contact := timeout.Scaled(timeout.Contact, slowest+t.meter.smoothed.Link)
-	if t.LinksLate() {
-		// Bursts come seconds apart, and while one is on the link no trip ends that could tell of it.
+	if t.meter.smoothed.Link > queueTime {
+		// Bursts come seconds apart, and while one is on the link no trip ends that could tell of it. Quicker links are promised a quick failover.
 		contact = max(contact, t.contact-contactFall)
 	}
 	t.trip, t.contact = slowest, contact
