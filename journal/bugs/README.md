@@ -9,6 +9,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [cold-page-reads-every-table](cold-page-reads-every-table.md)
 - [dead-joiners-and-one-death](dead-joiners-and-one-death.md)
 - [early-removal-spoils-the-old-disk](early-removal-spoils-the-old-disk.md)
+- [full-damaged-disk-stops-a-shard](full-damaged-disk-stops-a-shard.md)
 - [id-reused-on-another-shard](id-reused-on-another-shard.md)
 - [idle-node-feeds-its-ballast-to-a-writer](idle-node-feeds-its-ballast-to-a-writer.md)
 - [late-owner-still-tells-its-time](late-owner-still-tells-its-time.md)
@@ -757,6 +758,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [slow-clock-keeps-a-restarted-node-out](slow-clock-keeps-a-restarted-node-out.md)
 - [slow-copy-to-a-full-disk-never-ends](slow-copy-to-a-full-disk-never-ends.md)
 - [slow-followers-starve-parts](slow-followers-starve-parts.md)
+- [slow-lease](slow-lease.md)
 - [slow-link](slow-link.md)
 - [slow-link-between-two-regions-stops-clients](slow-link-between-two-regions-stops-clients.md)
 - [slow-link-blocks-outbox](slow-link-blocks-outbox.md)

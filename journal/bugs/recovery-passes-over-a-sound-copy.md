@@ -13,5 +13,6 @@ That happened if the sound node still ran 1.4.0, or if its copy was further behi
 
 **What is left.** A copy that is further behind than `keep-outcomes` gives nothing, since nobody can tell whether a history was deleted and begun again meanwhile. The recovery lists its events as lost, and replaces it.
 Starting from that copy would lose the later writes instead, as [it did before](sound-replica-too-far-behind.md). Nobody has tried to date a hole by the number of its missing event file, which could show that it is older than the sound copy.
+The same happens if the sound copy is a former member's, as only members are asked. Asking such nodes too has not been tried.
 
 **Test.** `TestARecoveryWaitsForASoundCopyThatIsTooOldToGiveEvents` on real nodes. `test/known/recovery-passes-over-a-sound-copy` shows what is left.
