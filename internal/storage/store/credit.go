@@ -65,12 +65,17 @@ func (f *inflow) add(taped int64, saved []*segment) {
 // An allowance is the credit that a chore earns: for each byte applied, or for each second if that gives more.
 type allowance struct {
 	perByte, perSecond float64
+	// yielded is the part of perSecond that it goes without while calls are waiting for processors.
+	yielded float64
 	// Each step of urgency adds as much again. At maxUrgency a chore needs no credit.
 	urgency int
 }
 
 // An idle node has no syncs to hold up, so each chore gets so many times the speed that all share otherwise.
 const idleFactor = 4
+
+// A merge of runs only saves reads, and that speed can take a fifth of a small machine. So it gets so many times less while it holds up calls.
+const lateFactor = 16
 
 // dealCredit gives the running chores their allowances. The caller holds s.writing.
 func (s *Store) dealCredit(v *survey) {
@@ -90,6 +95,8 @@ func (s *Store) dealCredit(v *survey) {
 		case c.kind() == belowTop:
 			// The cells of a level all fill at about the same time.
 			a.perByte /= float64(countOf(s.running, func(other *chore) bool { return other.from() == c.from() }))
+		case c.mergesRuns() && a.urgency == 0:
+			a.yielded = a.perSecond - max(speed/lateFactor, v.purgeSpeed)
 		}
 		c.allowance.Store(a)
 	}
@@ -103,11 +110,14 @@ type credit struct {
 	earnedAt time.Time
 }
 
-func (c *credit) earn(a *allowance, applied int64) {
-	now := time.Now()
+func (c *credit) earn(a *allowance, applied int64, late bool) {
+	now, perSecond := time.Now(), a.perSecond
+	if late {
+		perSecond -= a.yielded
+	}
 	// A tape that is being frozen is not counted for a moment.
 	applied = max(applied, c.applied)
-	earned := max(a.perByte*float64(applied-c.applied), a.perSecond*now.Sub(c.earnedAt).Seconds())
+	earned := max(a.perByte*float64(applied-c.applied), perSecond*now.Sub(c.earnedAt).Seconds())
 	c.left, c.applied, c.earnedAt = c.left+earned*float64(1+a.urgency), applied, now
 }
 
@@ -115,12 +125,12 @@ func (c *credit) earn(a *allowance, applied int64) {
 func (r *rewrite) rest() {
 	mostSaved := r.store.tempo.mostSaved()
 	for first := true; r.ctx.Err() == nil; first = false {
-		a := r.allowance.Load()
-		if r.credit.earn(a, r.store.applied()); a.urgency == maxUrgency || r.credit.left > mostSaved {
+		a, late := r.allowance.Load(), r.store.givesWay()
+		if r.credit.earn(a, r.store.applied(), late); a.urgency == maxUrgency || r.credit.left > mostSaved {
 			r.credit.left = mostSaved
 		}
 		switch {
-		case r.credit.left < 0, r.credit.left < mostSaved/2 && r.store.givesWay():
+		case r.credit.left < 0, r.credit.left < mostSaved/2 && late:
 			r.pace.rest(0)
 			continue
 		case first && r.credit.left > mostSaved/2:

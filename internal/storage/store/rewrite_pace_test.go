@@ -39,3 +39,36 @@ func TestAMergeOfOverwrittenHeadsTakesMostOfTheTimeUntilTheNext(t *testing.T) {
 		require.Greater(t, merging, (checkpoints-config.sizes.spread)*steps/2)
 	})
 }
+
+// The writes are a trickle, so the merge goes by the clock.
+func TestAMergeOfRunsSlowsDownWhileCallsWaitButStillEnds(t *testing.T) {
+	took := map[bool]time.Duration{}
+	for _, late := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			config := slowConfig(vfs.NewMem(), 64<<10)
+			config.Late = func() bool { return late }
+			s, _ := mustOpen(t, config)
+			defer s.Close()
+			n := 0
+			write := func() {
+				shard, data, _ := scanOf(n)
+				s.Apply(shard, data)
+				n++
+				time.Sleep(200 * time.Millisecond)
+			}
+			for range config.sizes.runFanIn {
+				for range 100 {
+					write()
+				}
+				require.NoError(t, s.BeginCheckpoint(state.Checkpoint{Formats: format9})())
+			}
+			began := time.Now()
+			for s.Tidied().Runs == 0 {
+				write()
+				require.Less(t, time.Since(began), 160*time.Second, "the next merge is due")
+			}
+			took[late] = time.Since(began)
+		})
+	}
+	require.Greater(t, took[true], 4*took[false])
+}
