@@ -145,5 +145,5 @@ The second run also had that day's changes for speed, so the two runs differ in 
 ## What stands in the way
 
 1. **The hottest counter fills a machine of two cores with packets.** The node has under a quarter of that machine, and the tunnel and the kernel have half. Only fewer packets give it room, so [relays](fleet-in-turn.md#three-designs) are still the thing to try under faults.
-2. **Nodes that started together merge together**, at a speed that takes a fifth of so small a machine.
+2. **Nodes that started together merge together**, at a speed that took a fifth of so small a machine. A merge [now slows down](bugs/merge-starves-a-small-node.md) while calls wait, which no fleet has run.
 3. **A backup can't tell a stalled shard from a leap.**

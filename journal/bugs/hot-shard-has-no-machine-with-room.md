@@ -12,9 +12,14 @@ The other shards on its three machines waited up to 59 s. The backlog lasted unt
 1. That shard alone left machine 79 with 3% idle time. The node had 23% of it, the host withheld 26%, and the tunnel and the kernel had the rest. A round took 40 to 200 ms.
    Machine 39's host withheld 40 to 65%. So only machine 119 could carry the shard, and both faults took that one away.
 2. Ownership did not stay there even without faults. The shard had been through 16 terms by then, as machine 79 stopped judging itself slow whenever it was rid of the shard, and took it back.
-3. At second 618 every node began to merge its first 64 runs of event files. A merge may always go at the store's least speed, which is ten times what these nodes' writes need, and it took a fifth of each machine.
+3. At second 618 every node began to merge its first 64 runs of event files. A merge could always go at the store's least speed, which is ten times what these nodes' writes need, and it took a fifth of each machine.
 4. Once the backlog stood, copies came at 10,000 a second and more. Reading and refusing those took the time that was left, so rounds took up to 3.5 s, and machine 79 decided as few as 700 writes a second.
 
 The first run's machines had more room, and it ended before the merge. Its longest wait in the same faults was 6.5 s.
 
-**To try.** [Relays](../fleet-in-turn.md#three-designs) take a quarter of the hot owner's packets away. A merge could keep to the pace of the writes while rounds are late. A node could refuse to take back a shard that it has just failed to carry.
+**Tried.** The merge [now gives way](merge-starves-a-small-node.md). That can only shorten such a spell, as one write had waited 13 s before it.
+
+On one machine, three nodes shared two cores with 24 spinning programs, under `bench --rate 1000 --hot-rate 8000 --hot-direct --hot-writers 900 --secure`.
+The first run's build applied 7,826 and 2,105 hot writes a second, and the second run's build 5,492 in the one run whose total we kept. So both builds can sink, and those runs are too few to rank them.
+
+**To try.** [Relays](../fleet-in-turn.md#three-designs) take a quarter of the hot owner's packets away. A node could refuse to take back a shard that it has just failed to carry.
