@@ -52,7 +52,8 @@ All traffic went through tunnels on the machines' own cores, and each run had ot
 
 The machines' clocks lay within 43 ms of each other in the first run, and within 74 ms in the second. The audit allowed each 50 ms either way.
 The folders of [the first](runs/fleet/mended-1) and [the second](runs/fleet/mended-2) have each second, each machine, the metrics of the hottest shard's three replicas, and a sample of the writes that the audit flagged.
-The backup began just before the load, so its first copy was small. It renewed its images several times under the load. The rehearsal had three nodes and 50,000 writes a second, and its longest wait was 1.3 s.
+The backup began just before the load, so its first copy was small: it was complete by second 0 in the first run, and by second 33 in the second. In the first run we restarted three workers before the load, so that the largest machine would lead.
+The backup renewed its images several times under the load. The rehearsal had three nodes and 50,000 writes a second, and its longest wait was 1.3 s.
 
 ## The first run's slow writes came from one load machine
 

@@ -1,6 +1,6 @@
 # hot-owner-admits-too-little
 
-**State.** Its known causes are fixed on one machine. No fleet has run those fixes yet. No answer was wrong.
+**State.** Its known causes are fixed, and [the fleet no longer sinks with its hottest shard](../fleet-after-the-mends.md). That shard [still can](hot-shard-has-no-machine-with-room.md). No answer was wrong.
 
 **Found by** [a run on 120 machines of two cores](../fleet-in-turn.md#the-ten-minutes), whose hottest counter had 5,500 calls a second.
 
@@ -34,5 +34,3 @@ The rising floor gained nothing, and it fails `TestRoundsStayShortWhateverACallC
 
 **Fix.** The first two steps are [many-peers-pin-admission-at-32](many-peers-pin-admission-at-32.md), and the third is [woken-owner-floods-its-heir](woken-owner-floods-its-heir.md).
 A failover at such a rate also [stalled on its refusals](dropped-refusals-stall-a-failover.md). Each of those pages names its tests.
-
-**To try.** Run the fleet again. If its hot owner still has no room, try [relays](../fleet-in-turn.md#three-designs) under these faults.
