@@ -10,6 +10,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [dead-joiners-and-one-death](dead-joiners-and-one-death.md)
 - [early-removal-spoils-the-old-disk](early-removal-spoils-the-old-disk.md)
 - [full-damaged-disk-stops-a-shard](full-damaged-disk-stops-a-shard.md)
+- [hot-shard-has-no-machine-with-room](hot-shard-has-no-machine-with-room.md)
 - [id-reused-on-another-shard](id-reused-on-another-shard.md)
 - [idle-node-feeds-its-ballast-to-a-writer](idle-node-feeds-its-ballast-to-a-writer.md)
 - [late-owner-still-tells-its-time](late-owner-still-tells-its-time.md)
@@ -32,6 +33,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [slow-heir-puts-off-deadlines](slow-heir-puts-off-deadlines.md)
 - [slow-link-puts-off-deadlines](slow-link-puts-off-deadlines.md)
 - [small-log-overtakes-a-quick-consumer](small-log-overtakes-a-quick-consumer.md)
+- [stalled-shard-puts-off-cuts](stalled-shard-puts-off-cuts.md)
 - [starved-node-holds-writes](starved-node-holds-writes.md)
 - [starved-nodes-start-slowly](starved-nodes-start-slowly.md)
 - [sweep-misses-limits](sweep-misses-limits.md)
@@ -62,7 +64,6 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [fast-time-hides-a-sent-write](fast-time-hides-a-sent-write.md)
 - [follow-ups-of-a-part-cross](follow-ups-of-a-part-cross.md)
 - [full-links-cost-leases](full-links-cost-leases.md)
-- [hot-owner-admits-too-little](hot-owner-admits-too-little.md)
 - [hot-shard-passes-round-its-replicas](hot-shard-passes-round-its-replicas.md)
 - [image-of-many-erasures-passes-the-budget](image-of-many-erasures-passes-the-budget.md)
 - [init-returns-before-health](init-returns-before-health.md)
@@ -128,6 +129,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [backdated-ids-starve](backdated-ids-starve.md)
 - [backup-after-erasure-has-the-events](backup-after-erasure-has-the-events.md)
 - [backup-stops-behind-a-cut-off-node](backup-stops-behind-a-cut-off-node.md)
+- [backup-waits-for-a-silent-zone](backup-waits-for-a-silent-zone.md)
 - [bad-inode-stops-a-backups-pruning](bad-inode-stops-a-backups-pruning.md)
 - [bad-lineage-shuts-a-shard](bad-lineage-shuts-a-shard.md)
 - [bad-sector-in-a-folder](bad-sector-in-a-folder.md)
@@ -343,6 +345,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [hiccups-restart-a-snapshot-for-ever](hiccups-restart-a-snapshot-for-ever.md)
 - [history-mixes-two-histories](history-mixes-two-histories.md)
 - [hopeless-verbs-wait](hopeless-verbs-wait.md)
+- [hot-owner-admits-too-little](hot-owner-admits-too-little.md)
 - [hot-shard-overtakes-a-quick-consumer](hot-shard-overtakes-a-quick-consumer.md)
 - [hot-shard-test-excuses-a-stall](hot-shard-test-excuses-a-stall.md)
 - [id-outlives-its-window](id-outlives-its-window.md)
@@ -446,6 +449,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [mended-slow-clocks-erase-records](mended-slow-clocks-erase-records.md)
 - [merge-after-a-drain-fills-the-disk](merge-after-a-drain-fills-the-disk.md)
 - [merge-of-hot-heads-comes-in-bursts](merge-of-hot-heads-comes-in-bursts.md)
+- [merge-starves-a-small-node](merge-starves-a-small-node.md)
 - [merge-waits-until-the-disk-is-full](merge-waits-until-the-disk-is-full.md)
 - [minority-waits-after-an-outage](minority-waits-after-an-outage.md)
 - [missed-end-of-a-tie-puts-off-deadlines](missed-end-of-a-tie-puts-off-deadlines.md)
