@@ -95,6 +95,7 @@ var reissueCases = []testCase{
 	{"async-time-reaches-plain", 15 * time.Minute, timeReaches("write_async", "write")},
 	{"id-beside-a-stuck-shard", time.Hour, idBesideAStuckShard},
 	{"parts-id-beside-a-plain-write", time.Hour, idBesideAPlainWrite},
+	{"id-beside-a-reissued-write", time.Minute, idBesideAReissuedWrite},
 	{"parts-id-ahead-of-an-async-id", time.Hour, idAheadOfAnAsyncID},
 	{"damaged-lineage", time.Hour, damagedLineage},
 	{"stuck-write-beside-a-silent-node", time.Hour, stuckWriteShunsASilentNode("write")},

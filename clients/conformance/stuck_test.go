@@ -2,6 +2,7 @@ package conformance
 
 import (
 	"maps"
+	"net/http"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -74,6 +75,44 @@ func idBesideAPlainWrite(t *testing.T, r *rig) {
 	require.Less(t, got.ID.Seq, id.Seq)
 	requireApplied(t, d.do("retry", third), collected(2)...)
 	r.requireStored(parcel, "first", "second", "third")
+}
+
+// idBesideAReissuedWrite takes an id after a restore, while one write to a stuck shard has an id from before it and a second has none.
+// The first is then issued again, and must still get the lowest seq.
+func idBesideAReissuedWrite(t *testing.T, r *rig) {
+	restored := startOtherCluster(t)
+	r.restoreInto(restored)
+	d, held, sound := r.start(nil), holdBack(t, r, noMajority), keyBeside(parcel)
+	write := func(event string) func() reply {
+		return d.begin("write", object{"key": parcel, "ops": collect(event), "in_order": true, "timeout_ms": time.Hour.Milliseconds()})
+	}
+	first := write("first")
+	held.awaitRefusals(2)
+	before := d.do("new_id", object{"key": sound}).ID
+
+	proxy := proxyTo(t, restored)
+	r.network.change(func() {
+		r.network.meddle = func(w http.ResponseWriter, request *http.Request) bool {
+			if request.URL.Path == "/v1/write" && !held.mended.Load() {
+				held.refused.Add(1)
+				panic(http.ErrAbortHandler)
+			}
+			proxy.ServeHTTP(w, request)
+			return true
+		}
+	})
+	requireOutcome(t, d.do("cancel", object{"id": before}), "NOT_APPLIED", "NEVER_ARRIVED") // The answer tells the new lineage.
+	second := write("second")
+	taken := d.begin("new_id", object{"key": sound})
+	held.awaitRefusals(3)
+
+	held.mended.Store(true)
+	reissued, later, id := first(), second(), taken().ID
+	require.NotEqual(t, before.Lineage, reissued.ID.Lineage)
+	requireApplied(t, reissued, collected(1)...)
+	requireApplied(t, later, collected(2)...)
+	require.Less(t, reissued.ID.Seq, later.ID.Seq)
+	require.Less(t, later.ID.Seq, id.Seq)
 }
 
 // idAheadOfAnAsyncID has an asynchronous write get its id after a later write with a part in its shard. The next program

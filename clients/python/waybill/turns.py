@@ -54,6 +54,8 @@ class Place(Ticket):
     takes_id: bool = False
     # What such a later call has given it, until it uses that.
     given_id: WriteID | None = None
+    # That of the id of a new write, once it has one.
+    lineage: str | None = None
     stuck: bool = False
     # Held while its call runs. C releases it, so no signal's handler can keep that from happening.
     running: "threading.Lock" = field(default_factory=threading.Lock)
@@ -147,7 +149,15 @@ class Turns:
         if not (ahead := [other for other in self.line() if other.number < ticket.number]):
             return
         shards = self._transport.learn_shards(deadline)
-        ahead = [other for other in ahead if other.home(shards) == doubt.home(shards)]
+        self.wait_behind([other for other in ahead if other.home(shards) == doubt.home(shards)], ticket, deadline)
+
+    def outdated(self, place: Place, lineage: str) -> list[Place]:
+        """The earlier writes whose ids are of another lineage. They may be issued again, so a call for an id must wait for them."""
+        if not place.takes_id:
+            return []
+        return [other for other in self.line() if other.is_new_write and other.number < place.number and other.lineage not in (None, lineage)]
+
+    def wait_behind(self, ahead: list[Place], ticket: Ticket, deadline: float) -> None:
         if ahead and isinstance(ticket, Place):
             self.let_others_pass(ticket, deadline)
         self._wait_until(ticket, lambda: not any(other.running.locked() for other in ahead), deadline)

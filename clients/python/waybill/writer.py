@@ -134,8 +134,10 @@ class Writer:
                 identity = self._identity
             self._shut_out_doubts(identity, place, deadline)
             with self._transport.monitor:
-                if self._identity == identity:  # A call to another shard may have taken a new one meanwhile.
+                outdated = self.turns.outdated(place, self._lineage)
+                if self._identity == identity and not outdated:  # A call to another shard may have taken a new one meanwhile.
                     return self._take_id(place)
+            self.turns.wait_behind(outdated, place, deadline)
 
     def _take_id(self, place: Place) -> WriteID:
         """The caller holds the monitor."""
@@ -144,6 +146,7 @@ class Writer:
                 other.given_id = self._take_id(other)
         given, place.given_id, place.lacks_id = place.given_id, None, False
         if given is None:
+            place.lineage = self._lineage
             self._last_seq = max(self._last_seq + 1, self._transport.clock.seq())
             return WriteID(self._identity, self._last_seq, place.key, self._lineage, seal_of(place.key))
         if given.client != self._identity:  # A new id would put it behind the later call's.

@@ -21,6 +21,8 @@ export class Ticket {
   lacksID = false;
   /** What a later call for an id has given it, until it uses that. */
   givenID?: WriteID;
+  /** That of the id of a new write, once it has one. */
+  lineage?: string;
   #hashes?: bigint[];
 
   constructor(
@@ -161,7 +163,16 @@ export class Turns {
       return;
     }
     const shards = await this.transport.learnShards(signal);
-    const ahead = earlier.filter((other) => other.ticket.shards(shards)[0] === doubt.shards(shards)[0]);
+    await this.waitBehind(earlier.filter((other) => other.ticket.shards(shards)[0] === doubt.shards(shards)[0]), ticket, signal);
+  }
+
+  /** The earlier writes whose ids are of another lineage. They may be issued again, so a call for an id must wait for them. */
+  outdated(place: Place, lineage: string | undefined): Call[] {
+    const line = place.kind === "id" ? this.#line : [];
+    return line.filter(({ ticket, keys }) => keys.length > 0 && ticket.number < place.ticket.number && (ticket.lineage ?? lineage) !== lineage);
+  }
+
+  async waitBehind(ahead: Call[], ticket: Ticket, signal: AbortSignal): Promise<void> {
     const call = this.#line.find((other) => other.ticket === ticket);
     if (ahead.length > 0 && call) {
       this.#markStuck(call);

@@ -139,6 +139,11 @@ export class Writer {
     if (this.#identity !== identity) { // A call to another shard has taken a new one meanwhile.
       return this.#stamp(place);
     }
+    const outdated = this.turns.outdated(place, clock.lineage);
+    if (outdated.length > 0) {
+      await this.turns.waitBehind(outdated, ticket, signal);
+      return this.#stamp(place);
+    }
     for (const other of place.kind === "id" ? this.turns.line() : []) {
       if (other.lacksID && other.number < ticket.number) {
         other.givenID = this.#takeID(other);
@@ -151,6 +156,7 @@ export class Writer {
     const [{ clock }, { keys: [key], givenID: given }] = [this.#transport, ticket];
     [ticket.givenID, ticket.lacksID] = [undefined, false];
     if (!given) {
+      ticket.lineage = clock.lineage;
       const seq = clock.seq();
       this.#lastSeq = seq > this.#lastSeq ? seq : this.#lastSeq + 1n;
       return { client: this.#identity, seq: String(this.#lastSeq), key, lineage: clock.lineage, seal: sealOf(key) };

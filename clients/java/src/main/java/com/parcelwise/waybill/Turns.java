@@ -127,6 +127,21 @@ final class Turns {
                 ahead.add(other);
             }
         }
+        awaitBehind(ahead, ticket, deadline);
+    }
+
+    /** The earlier writes whose ids are of another lineage. They may be issued again, so a call for an id must wait for them. */
+    List<Place> outdated(Place place, String lineage) {
+        List<Place> found = new ArrayList<>();
+        for (Place other : place.kind == Kind.ID ? line() : Collections.<Place>emptyList()) {
+            if (other.kind == Kind.WRITE && other.number < place.number && other.lineage != null && !other.lineage.equals(lineage)) {
+                found.add(other);
+            }
+        }
+        return found;
+    }
+
+    void awaitBehind(List<Place> ahead, Ticket ticket, long deadline) throws Unavailable {
         if (!ahead.isEmpty() && ticket instanceof Place) {
             ((Place) ticket).letOthersPass(deadline);
         }
@@ -142,6 +157,8 @@ final class Turns {
         volatile boolean lacksId;
         /** What a later call for an id has given it, until it uses that. */
         volatile WriteId givenId;
+        /** That of the id of a new write, once it has one. */
+        volatile String lineage;
         private volatile boolean dropped, stuck;
 
         private Place(String key, List<String> partKeys, Kind kind) {

@@ -163,25 +163,29 @@ final class Writer {
                 own = identity;
             }
             shutOutDoubts(own, place, deadline);
+            List<Place> outdated;
             synchronized (this) {
-                if (identity.equals(own)) { // A call to another shard may have taken a new one meanwhile.
-                    return takeId(place);
+                String lineage = transport.clock.lineage();
+                outdated = turns.outdated(place, lineage);
+                if (identity.equals(own) && outdated.isEmpty()) { // A call to another shard may have taken a new one meanwhile.
+                    return takeId(place, lineage);
                 }
             }
+            turns.awaitBehind(outdated, place, deadline);
         }
     }
 
-    private synchronized WriteId takeId(Place place) throws Unavailable {
+    private synchronized WriteId takeId(Place place, String lineage) throws Unavailable {
         for (Place other : place.kind == Kind.ID ? turns.line() : Collections.<Place>emptyList()) {
             if (other.lacksId && other.number < place.number) {
-                other.givenId = takeId(other);
+                other.givenId = takeId(other, lineage);
             }
         }
         WriteId given = place.givenId;
-        String lineage = transport.clock.lineage();
         place.givenId = null;
         place.lacksId = false;
         if (given == null) {
+            place.lineage = lineage;
             lastSeq = Math.max(lastSeq + 1, transport.clock.seq());
             return WriteId.sealed(identity, lastSeq, place.key, lineage);
         }
