@@ -28,6 +28,7 @@ type Config struct {
 	// random one and learns the others from it. "https://" turns TLS on. It keeps to its
 	// cluster, until most of these addresses lead to one that was restored from it.
 	// If they are nodes' own, and not gateways or other names, most of the nodes' addresses must do so too.
+	// Dead addresses don't count until its cluster has answered once.
 	Addrs []string
 
 	// Cluster is the id on the first line of `waybill status`, or what Client.Cluster has returned. The client then uses only that

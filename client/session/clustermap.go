@@ -45,6 +45,9 @@ type clusterMap struct {
 	shards int    // fixed by the first map
 	nodes  []*node
 
+	// unheard means that the program has named the cluster, and that has not answered yet.
+	unheard bool
+
 	// Only a direct client has these.
 	byID   intmap.Map[uint32, *node]
 	owners []uint32

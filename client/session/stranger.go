@@ -33,6 +33,7 @@ func (s *Session) keepTo(text string) {
 	if first, restored, _ := strings.Cut(text, "+"); first != "" {
 		s.cluster.take(first)
 		s.cluster.take(cmp.Or(restored, first))
+		s.cluster.unheard = true
 		// That is the first cluster's lineage before any recovery.
 		s.links.lineage = base64.RawURLEncoding.EncodeToString(binary.BigEndian.AppendUint64(nil, api.HashOf(first)|1))
 	}
@@ -66,7 +67,7 @@ func (s *Session) recognize(d *Dial) bool {
 
 // take notes that the client's cluster is there, so what was found before is no sign that it has gone.
 func (m *clusterMap) take(id string) {
-	m.id, m.first = id, cmp.Or(m.first, id)
+	m.id, m.first, m.unheard = id, cmp.Or(m.first, id), false
 	for _, n := range m.nodes {
 		n.cluster = id
 	}
@@ -82,12 +83,14 @@ func (m *clusterMap) hasGoneTo(cluster string) bool {
 			*total++
 		}
 	}
+	// A restore may have fewer nodes, so dead addresses have no say at a client's start. The way back needs them.
+	deadCount := !m.unheard || cluster == m.first
 	for _, n := range m.nodes {
 		if n.seed && n.cluster == m.id {
 			return false
 		}
 		gone := n.cluster == cluster
-		count(&seeds, n.seed)
+		count(&seeds, n.seed && (deadCount || n.cluster != ""))
 		count(&goneSeeds, n.seed && gone)
 		count(&goneNames, n.seed && gone && !n.wasListed)
 		count(&listed, n.listed)

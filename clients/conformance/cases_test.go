@@ -76,6 +76,7 @@ var ruleCases = []testCase{
 	{"rehearsed-cluster", time.Minute, rehearsedCluster},
 	{"restored-stranger", time.Minute, restoredStranger},
 	{"outbox-remembers-its-cluster", time.Minute, outboxRemembersItsCluster},
+	{"outbox-finds-a-smaller-restore", time.Minute, outboxFindsASmallerRestore},
 	{"restored-cluster-loses-an-address", time.Minute, restoredClusterLosesAnAddress},
 	{"garbled-on-the-way", time.Hour, garbledOnTheWay},
 	{"outbox-restored-invalid", time.Hour, outboxRestoredInvalid},
@@ -130,6 +131,7 @@ var nodesOf = map[string]int{"outbox-dead-shard": 5, "calls-to-a-dead-shard": 5,
 // needNewNodes has the cases that nodes of 1.3.0 can't pass.
 var needNewNodes = []string{
 	"stranger-at-a-nodes-address", "old-machines", "unrelated-cluster", "named-cluster", "rehearsed-cluster", "restored-stranger", "outbox-remembers-its-cluster",
+	"outbox-finds-a-smaller-restore",
 }
 
 func runCases(t *testing.T, language, driver string) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"os/exec"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -149,5 +150,53 @@ func outboxRemembersItsCluster(t *testing.T, r *rig) {
 	requireApplied(t, put()(), collected(1)...)
 	delete(settings, "cluster")
 	requireApplied(t, put()(), collected(2)...)
+	r.requireStored(parcel, "scanned", "scanned")
+}
+
+// outboxFindsASmallerRestore opens a file while one address leads to a restore. The device must keep to its cluster if that answers
+// at another address, and to the restore if the others are dead. It must not go back to its first cluster at one address, or on to a stranger.
+func outboxFindsASmallerRestore(t *testing.T, r *rig) {
+	settings, _ := withOutbox(t)
+	var d *driver
+	var requests atomic.Int64
+	// lead sends each address to its handler. One that has none is dead.
+	lead := func(handlers ...http.Handler) {
+		requests.Store(0)
+		r.network.change(func() {
+			r.network.meddle = func(w http.ResponseWriter, request *http.Request) bool {
+				at := slices.Index(r.network.urls(), "https://"+request.Host)
+				if at >= len(handlers) {
+					panic(http.ErrAbortHandler)
+				}
+				requests.Add(1)
+				handlers[at].ServeHTTP(w, request)
+				return true
+			}
+		})
+	}
+	put := func(handlers ...http.Handler) (join func() reply) {
+		if d != nil {
+			d.do("close", object{})
+			d.kill()
+		}
+		lead(handlers...)
+		d = r.start(settings)
+		number := d.put(parcel, "scanned")
+		return func() reply { return d.wait(number) }
+	}
+	own, other := proxyTo(t, r.cluster.Nodes()[0]), startOtherCluster(t)
+	own.Transport = r.network.web.Transport
+	requireApplied(t, put(own, own, own)(), collected(1)...)
+	r.restoreInto(other)
+	restored := proxyTo(t, other)
+
+	requireApplied(t, put(restored, own)(), collected(2)...)
+	requireApplied(t, put(restored)(), collected(2)...)
+	for i, wrong := range []http.Handler{own, proxyTo(t, startOtherCluster(t))} {
+		join := put(wrong)
+		require.Eventually(t, func() bool { return requests.Load() >= 3 }, patience/2, 10*time.Millisecond)
+		lead(wrong, restored)
+		requireApplied(t, join(), collected(3+i)...)
+	}
 	r.requireStored(parcel, "scanned", "scanned")
 }

@@ -17,6 +17,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [lost-nodes-started-on-fast-clocks](lost-nodes-started-on-fast-clocks.md)
 - [mending-sets-old-nodes-aside](mending-sets-old-nodes-aside.md)
 - [moving-load-overtakes-after-an-outage](moving-load-overtakes-after-an-outage.md)
+- [outbox-shuns-a-second-restore](outbox-shuns-a-second-restore.md)
 - [overload-loses-goodput](overload-loses-goodput.md)
 - [ownerless-shard-puts-off-deadlines](ownerless-shard-puts-off-deadlines.md)
 - [paced-median-is-late](paced-median-is-late.md)
@@ -312,6 +313,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [gateway-hides-a-full-token](gateway-hides-a-full-token.md)
 - [gateway-waits-its-turn](gateway-waits-its-turn.md)
 - [gateways-json-ends-a-backup](gateways-json-ends-a-backup.md)
+- [given-id-passes-a-reissued-write](given-id-passes-a-reissued-write.md)
 - [go-believes-a-gateways-refusal](go-believes-a-gateways-refusal.md)
 - [go-cancel-forgets-outcome](go-cancel-forgets-outcome.md)
 - [go-cannot-cancel-out-of-scope](go-cannot-cancel-out-of-scope.md)
@@ -659,6 +661,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [renamed-outbox-sends-nothing](renamed-outbox-sends-nothing.md)
 - [renewal-refused-after-a-replacement](renewal-refused-after-a-replacement.md)
 - [reopened-outbox-passes-its-bound](reopened-outbox-passes-its-bound.md)
+- [reopened-outbox-shuns-a-smaller-restore](reopened-outbox-shuns-a-smaller-restore.md)
 - [repeated-answer-goes-to-the-next-write](repeated-answer-goes-to-the-next-write.md)
 - [repeated-jump-puts-off-a-deadline](repeated-jump-puts-off-a-deadline.md)
 - [repeated-recovery-overrules-a-later-one](repeated-recovery-overrules-a-later-one.md)

@@ -38,7 +38,7 @@ and a node that has replaced neither says `Waybill-Unrelated`. That adds about 5
 **Its cost.** After an import into a new cluster, or with a development cluster that is founded anew, a running client must be restarted, and an outbox must be given the new id.
 An outbox whose first contact was with a stranger keeps to that one until it is told otherwise. A client that began on a restore which was then given up for another restore of the same backup must be restarted, and an outbox told, unless the two were backed up to one place.
 
-**Left.** A client still follows most of its addresses, while its own cluster is silent, to one of these:
+**Left.** A client still follows most of its addresses, while its own cluster is silent, to one of these. At its start, [most of those that answer](reopened-outbox-shuns-a-smaller-restore.md) are enough.
 
 - A restore of its cluster that was a rehearsal, but was not declared as one, or was made in format 8 or runs on nodes of 1.4.0. A detached copy of a restored cluster is such a one too.
 - Any restored cluster whose nodes are of 1.4.0, if the client is running and its own cluster has had a restore or a recovery.

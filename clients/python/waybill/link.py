@@ -77,6 +77,8 @@ class Link:
         self._is_new = not self._tls and len(self._nodes) > 1
         # The cluster that the program has named, and the first that the client has left for a restored one.
         self._told, self._first = cluster, ""
+        # The client was told its cluster or remembers it, and that has not answered yet.
+        self._is_unheard = False
         self.recall(cluster)
 
     def recall(self, remembered: str) -> None:
@@ -86,6 +88,7 @@ class Link:
                 self._first = ids[0]
                 if self._cluster != ids[-1]:
                     self._cluster, self._lineage, self._is_new = ids[-1], clusters.lineage_of(ids[0]), False
+                    self._is_unheard = True
 
     def to_remember(self) -> str:
         with self._lock:
@@ -168,10 +171,13 @@ class Link:
             with self._lock:
                 self._named[visit % len(self._nodes)] = cluster
                 votes, count = self._named.count(cluster), len(self._nodes)
+                # A restore may have fewer nodes, so dead addresses have no say at a client's start. The way back needs them.
+                voters = count - self._named.count("") if self._is_unheard and cluster != self._first else count
                 # Any address may close the round, as the one that began it may have died.
-                went_round = 2 * votes > count and visit > self._outvoted_at.setdefault(visit % count, visit)
+                went_round = 2 * votes > voters and visit > self._outvoted_at.setdefault(visit % count, visit)
                 if self._cluster in ("", cluster) or not unrelated and (votes == count or went_round):
                     self._first = self._first or self._cluster
+                    self._is_unheard = False
                     self._cluster, self._named, self._outvoted_at = cluster, [""] * count, {}
 
     def leave(self, visit: int) -> bool:

@@ -66,6 +66,8 @@ export class Link {
   // The cluster that the program has named, and the first that the client has left for a restored one.
   readonly #told: string;
   #first = "";
+  /** The client was told its cluster or remembers it, and that has not answered yet. */
+  #isUnheard = false;
 
   constructor(nodes: readonly string[], tls?: SecureContextOptions, cluster: string = "") {
     if (cluster !== "" && !clusters.isID(cluster)) {
@@ -99,6 +101,7 @@ export class Link {
       this.#first = ids[0];
       if (this.#cluster !== ids.at(-1)) {
         [this.#cluster, this.#lineage, this.#canvass] = [ids.at(-1)!, clusters.lineageOf(ids[0]), undefined];
+        this.#isUnheard = true;
       }
     }
   }
@@ -236,11 +239,14 @@ export class Link {
       this.#named[visit % this.#nodes.length] = cluster;
       const votes = this.#named.filter((named) => named === cluster).length;
       const count = this.#nodes.length;
+      // A restore may have fewer nodes, so dead addresses have no say at a client's start. The way back needs them.
+      const voters = this.#isUnheard && cluster !== this.#first ? this.#named.filter(Boolean).length : count;
       // Any address may close the round, as the one that began it may have died.
-      const wentRound = 2 * votes > count && visit > (this.#outvotedAt[visit % count] ??= visit);
+      const wentRound = 2 * votes > voters && visit > (this.#outvotedAt[visit % count] ??= visit);
       if (!this.#cluster || this.#cluster === cluster || (!unrelated && (votes === count || wentRound))) {
         this.#first ||= this.#cluster;
         this.#cluster = cluster;
+        this.#isUnheard = false;
         this.#named.fill("");
         this.#outvotedAt.length = 0;
       }

@@ -60,6 +60,8 @@ final class Link {
     /** The cluster that the program has named, and the first that the client has left for a restored one. */
     private final String wanted;
     private String first = "";
+    /** The client was told its cluster or remembers it, and that has not answered yet. */
+    private boolean isUnheard;
 
     Link(List<String> urls, SSLSocketFactory tls, String wanted, Monitor monitor) {
         int secured = 0;
@@ -105,6 +107,7 @@ final class Link {
             lineage.set(Clusters.lineageOf(first));
             cluster = ids.get(ids.size() - 1);
             canvass = null;
+            isUnheard = true;
         }
     }
 
@@ -188,9 +191,11 @@ final class Link {
         if (told != null && told.matches("[!-~]+")) {
             named[addressOf(visit)] = told;
             int votes = Collections.frequency(Arrays.asList(named), told);
+            // A restore may have fewer nodes, so dead addresses have no say at a client's start. The way back needs them.
+            int voters = named.length - (isUnheard && !told.equals(first) ? Collections.frequency(Arrays.asList(named), null) : 0);
             // Any address may close the round, as the one that began it may have died.
             Long before = outvotedAt.get(addressOf(visit));
-            boolean outvoted = 2 * votes > named.length;
+            boolean outvoted = 2 * votes > voters;
             boolean wentRound = outvoted && before != null && visit > before;
             if (outvoted && before == null) {
                 outvotedAt.put(addressOf(visit), visit);
@@ -198,6 +203,7 @@ final class Link {
             if (cluster.isEmpty() || cluster.equals(told) || !unrelated && (votes == named.length || wentRound)) {
                 first = first.isEmpty() ? cluster : first;
                 cluster = told;
+                isUnheard = false;
                 Arrays.fill(named, null);
                 outvotedAt.clear();
             }
