@@ -167,3 +167,8 @@ The three at 7c711116, 44a367ed and 43a2e0d6 are all that failed in 20 runs of `
 
 At bcdb96da the stage `simulator` met Go's time-out of 20 minutes. It gets only the time that the other stages leave, and had used as much CPU as ever. The time-out is now an hour on any machine.
 At c9cf9aa0 two scripts of `known-simulator` met their own limit of 20 minutes in the same way: the whole stage got 671 s of CPU in 1,359 s. They judge in virtual time, and that limit, which is only for a script that hangs, is now 55 minutes.
+
+## A run beside other work
+
+A default run at a load average of 220 failed two tests of real nodes, and both passed in the quiet run that followed. One conformance case met a port that another program had taken.
+`TestRecoveryListsTheWritesInDoubtAndCanDropThem` restarts two nodes while the third is dead, and they took over 10 s to come back. After so long a stop they rightly waited for the third. That test still assumes a quicker restart.

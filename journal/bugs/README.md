@@ -129,6 +129,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [archived-backup-bars-new-ones](archived-backup-bars-new-ones.md)
 - [backdated-ids-starve](backdated-ids-starve.md)
 - [backup-after-erasure-has-the-events](backup-after-erasure-has-the-events.md)
+- [backup-pass-never-ends](backup-pass-never-ends.md)
 - [backup-stops-behind-a-cut-off-node](backup-stops-behind-a-cut-off-node.md)
 - [backup-waits-for-a-silent-zone](backup-waits-for-a-silent-zone.md)
 - [bad-inode-stops-a-backups-pruning](bad-inode-stops-a-backups-pruning.md)

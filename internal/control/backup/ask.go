@@ -88,16 +88,22 @@ func (a *asking) askOwnerAndOthers(ctx context.Context, owner cluster.NodeID, cu
 	if owner != 0 {
 		a.askAll(ctx, map[cluster.NodeID][]feed.Cursor{owner: cursors})
 	}
-	for {
-		// One of the others may own a shard by now. And an owner that came by a snapshot lacks entries that they may still have.
-		for turn, more := 0, true; more; turn++ {
-			var byNode map[cluster.NodeID][]feed.Cursor
-			byNode, more = a.sources(cursors, turn)
-			a.askAll(ctx, byNode)
+	// A node that is asked again may be overdue again. The pass must end all the same, as only the next asks the owner again.
+	lastAsk := time.Now().Add(a.patience)
+	a.askOthers(ctx, cursors)
+	for a.awaitsAnswer(cursors) && sleep.For(ctx, timeout.Barrier/4) == nil {
+		if time.Now().Before(lastAsk) {
+			a.askOthers(ctx, cursors)
 		}
-		if !a.awaitsAnswer(cursors) || sleep.For(ctx, timeout.Barrier/4) != nil {
-			return
-		}
+	}
+}
+
+// askOthers may find that one of them owns a shard by now. And an owner that came by a snapshot lacks entries that they may still have.
+func (a *asking) askOthers(ctx context.Context, cursors []feed.Cursor) {
+	for turn, more := 0, true; more; turn++ {
+		var byNode map[cluster.NodeID][]feed.Cursor
+		byNode, more = a.sources(cursors, turn)
+		a.askAll(ctx, byNode)
 	}
 }
 

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -193,4 +194,24 @@ func TestAQuestionGetsPastSilentNodes(t *testing.T) {
 	_, err := r.callAny(t.Context(), "GET", "status", forEver, nil, &answer)
 	require.NoError(t, err)
 	require.Equal(t, "node 3", answer)
+}
+
+// Only the next pass asks the owner again.
+func TestAPassEndsAlthoughAFollowerIsAlwaysOverdue(t *testing.T) {
+	isSlow := func(http.ResponseWriter, *http.Request) feed.Progress {
+		time.Sleep(2500 * time.Millisecond)
+		return feed.Progress{}
+	}
+	for name, follower := range map[string]mockReplica{"silent": isSilent, "slow": isSlow} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			behind := gives(feed.Progress{})
+			worker := followerOf(t, []admin.ShardWhereabouts{{Owner: 1, Placement: []cluster.NodeID{1, 2, 3}}}, behind, behind, follower)
+			ctx, cancel := context.WithTimeout(t.Context(), 40*time.Second)
+			defer cancel()
+			_, err := worker.followLogs(ctx, 3*time.Second)
+			require.Error(t, err)
+			require.NoError(t, ctx.Err())
+		})
+	}
 }
