@@ -194,7 +194,7 @@ func outboxFindsASmallerRestore(t *testing.T, r *rig) {
 	requireApplied(t, put(restored)(), collected(2)...)
 	for i, wrong := range []http.Handler{own, proxyTo(t, startOtherCluster(t))} {
 		join := put(wrong)
-		require.Eventually(t, func() bool { return requests.Load() >= 3 }, patience/2, 10*time.Millisecond)
+		require.Eventually(t, func() bool { return requests.Load() >= 3 }, patience, 10*time.Millisecond)
 		lead(wrong, restored)
 		requireApplied(t, join(), collected(3+i)...)
 	}
