@@ -89,7 +89,8 @@ func rehearsedCluster(t *testing.T, r *rig) {
 	require.Equal(t, "4000", got.Counters["cents"])
 }
 
-// restoredStranger has a running device follow two restores that don't know of each other. It must not go on to the restore of an unrelated cluster.
+// restoredStranger starts a device, which is told the first cluster, on a restore. It follows a second that does not know of that one.
+// It must not go on to the restore of an unrelated cluster.
 func restoredStranger(t *testing.T, r *rig) {
 	d, stranger, archive := r.start(nil), startOtherCluster(t), t.TempDir()
 	requireApplied(t, d.write(parcel, collect("first")...), collected(1)...)

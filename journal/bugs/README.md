@@ -463,6 +463,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [moved-node-and-old-disk-wait-for-ever](moved-node-and-old-disk-wait-for-ever.md)
 - [moved-nodes-believe-a-copy](moved-nodes-believe-a-copy.md)
 - [moved-nodes-block-cold-start](moved-nodes-block-cold-start.md)
+- [moved-outbox-waits-after-an-import](moved-outbox-waits-after-an-import.md)
 - [moved-read-loses-its-turn](moved-read-loses-its-turn.md)
 - [moved-reads-hold-their-places](moved-reads-hold-their-places.md)
 - [moved-shard-comes-back](moved-shard-comes-back.md)
