@@ -4,7 +4,7 @@
 
 **Found by** an independent test of [the fix for a silent zone](backup-waits-for-a-silent-zone.md), first by reading.
 
-**How it showed.** One follower was dark, and one request to a shard's owner failed. A continuous backup then made no further cut, and printed nothing, although every shard served.
+**How it showed.** One follower was dark, and one request to a shard's owner failed. A continuous backup then made no further cut, and printed nothing, although every shard served. One node that went dark while shards changed hands was enough.
 
 **Cause.** A pass went on while any of a shard's nodes was overdue, and asked the dark one again whenever its request ended. Only the next pass would have asked the owner again.
 

@@ -21,4 +21,6 @@ It also showed that the owner and its heir each took a second. They now share on
 
 **The check of the odometer's pace.** After this fix, seed 7000000000000002360 failed it, because a write with a time to live had waited 7.7 s outside the log. The check was then made to rest on the owner's word that such a write waits.
 An independent test found that the seed broke no promise, but that the check had become blind: with an owner that believed in a wait for 40 entries too long, it caught nothing, where it had caught 5 seeds of 60.
-So it now takes that word only while the simulator itself knows of such a write or follow-up that has yet to end. It catches that planted fault again, and the seed passes. A rest still ends the whole spell, and so forgives a loss of any size.
+So it now takes that word only while the simulator itself knows of such a write or follow-up that has yet to end. It catches that planted fault again, and the seed passes.
+A second reader still found it looser than before. Any unfinished write with a time to live backs the owner's word, short waits in a row share one timer, and a rest ends the whole spell.
+A check that is as strict would excuse only the spans from a second after each such write reaches the owner until it ends, and never ask the owner. That is not built.
