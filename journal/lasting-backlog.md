@@ -58,7 +58,7 @@ A profile by tenths of a second showed the same. A node that worked off a backlo
 | 097668e6, with one turn and shared checkpoints | 500,000 | 20 | 39 | 195 | 21.2 | One from the warm-up, which ended |
 | The same, with a lap of 9 ms, on a slower host | 420,000 | 300 | 34 | 347 | 25.1 | 34 short ones, which all ended |
 
-Most of the short ones that we looked at began with a collection.
+Most of the short ones that we looked at began with a collection. In [the final runs](runs/speed-after-1.4.0.md) every backlog ended too, but one that followed slow syncs took half a minute, again with idle cores. That one is not traced.
 
 ## Splitting the delay
 
