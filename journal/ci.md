@@ -172,3 +172,9 @@ At c9cf9aa0 two scripts of `known-simulator` met their own limit of 20 minutes i
 
 A default run at a load average of 220 failed two tests of real nodes, and both passed in the quiet run that followed. One conformance case met a port that another program had taken.
 `TestRecoveryListsTheWritesInDoubtAndCanDropThem` restarts two nodes while the third is dead, and they took over 10 s to come back. After so long a stop they rightly waited for the third. That test still assumes a quicker restart.
+
+## A node that stopped with room to spare
+
+`TestNodeRunsOnWhenCatchingUpFillsItsDisk` failed in one default run of three, at 7124118a. The node said that its disk was full, and for 90 s that disk had 3 MiB or more free, where the test allows less. Nothing was lost.
+The node had replaced its catalog member two seconds earlier, at about the time when the test filled the disk, so those files may have changed what was free. That is a guess.
+Outside CI the test passed 36 of 36 times, twelve at once. The rules for a full disk in `core/room.go` had not changed since the last clean run of all stages. **The cause is not found.**
