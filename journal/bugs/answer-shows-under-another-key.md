@@ -1,6 +1,6 @@
 # answer-shows-under-another-key
 
-**State.** Fixed, for writes that are made under a token from format 7 on.
+**State.** Fixed.
 
 **Found by** [an independent test of narrow tokens](../runs/access.md).
 
@@ -11,10 +11,14 @@
 **Fix.** A recorded answer ends with 8 bytes of its key's SHA-256 (`once/key.go`). The owner takes that off each answer that it gives, and leaves only the id's fate if the request names another key.
 The fingerprint would not do: a look-up lacks the operations, and its hash can be forged. To give narrow tokens no results at all would take them from every scanner's outbox.
 
-**What stays.** Older records have no digest, and show their results until their outcomes go. So do those from before a cluster had tokens.
-Nothing stored says which key such a record is of. To withhold them all from narrow tokens would take the results of their own writes from the scanners that were away during the upgrade. A token can still supersede its own name's writes, as any write of that client to the shard does.
+**Outcomes without a digest.** Those from before format 7, or from before a cluster had tokens, at first went on showing their results. Nothing stored says which key such an outcome is of.
+So the port now tells the owner whether a call's token is limited to prefixes, and such a call gets only the fate of that id. An outcome with text has had a digest since format 8, also without a token, and that one is checked instead.
+A retry is treated like a look-up, as its fingerprint can be forged. The flag travels in a bit that older nodes ignore, so it needs no format, and holds once both the node that is asked and the owner are new.
+
+A token can still supersede its own name's writes, as any write of that client to the shard does.
 
 **Cost.** Under a token, each write takes a SHA-256 of its key and 9 bytes more, in the logs and for as long as its outcome is kept. A retry's answer is decoded. The effect on the rate was not measured.
+A narrow token that retries one of its own writes from before tokens learns that it applied, and gets no totals.
 
 **Test.** `TestAnAnswerShowsItsRecordOnlyUnderItsOwnKey` in `owner`. The simulator's calls all have senders, so its retries, recoveries and changes meet such records.
-`test/known/answer-shows-under-another-key` writes without a token, which leaves the record that older formats did, and is expected to fail.
+`TestAnAnswerWithoutAGuardShowsANarrowTokenNoOtherRecord` is there too, and `TestANarrowTokenSeesNoResultsFromBeforeTokens` in `test` asks through each of three real nodes.

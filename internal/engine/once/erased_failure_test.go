@@ -36,9 +36,9 @@ func TestWhichImagesKeepTheValueThatFailedACondition(t *testing.T) {
 		censor.Learn(c.erasedAt, ErasureOf(key))
 		revised := censor.Revise(c.seq, recorded)
 
-		told := call.DecodeAnswer(EncodedFor(revised, key, nil))
+		told := call.DecodeAnswer(EncodedFor(revised, key, nil, false))
 		require.EqualValues(t, 3, told.GetFailedOp(), name)
 		require.Equal(t, c.kept, told.Current != nil, name)
-		require.Nil(t, call.DecodeAnswer(EncodedFor(revised, []byte("another"), nil)).Current, "%s: a token must name the key", name)
+		require.Nil(t, call.DecodeAnswer(EncodedFor(revised, []byte("another"), nil, false)).Current, "%s: a token must name the key", name)
 	}
 }

@@ -39,10 +39,10 @@ func TestARetryGetsTheResultsThatAnImageLacks(t *testing.T) {
 			revised := revise(2*hour, 3*hour, recorded)
 			require.NotContains(t, string(revised), "secret")
 			require.Equal(t, revised, revise(2*hour, 3*hour, revised))
-			require.Equal(t, original, EncodedFor(revised, key, ops))
-			require.Equal(t, api.AppendMessage(nil, bare), EncodedFor(revised, key, nil), "a cancel gets the total, and no wrong state")
+			require.Equal(t, original, EncodedFor(revised, key, ops, false))
+			require.Equal(t, api.AppendMessage(nil, bare), EncodedFor(revised, key, nil, false), "a cancel gets the total, and no wrong state")
 			require.Equal(t, recorded, revise(4*hour, 3*hour, recorded), "it is of a later record")
-			require.Equal(t, !underToken, bytes.Equal(original, EncodedFor(recorded, []byte("another"), nil)), "without tokens, any key of the shard shows it")
+			require.Equal(t, !underToken, bytes.Equal(original, EncodedFor(recorded, []byte("another"), nil, false)), "without tokens, any key of the shard shows it")
 		}
 		another, late, young := Label(original, []byte("another"), 0, underToken), Label(original, key, hour, underToken), Label(original, key, 0, underToken)
 		require.Equal(t, another, revise(2*hour, 3*hour, another))

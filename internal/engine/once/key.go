@@ -1,7 +1,6 @@
 package once
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
 
@@ -16,7 +15,8 @@ import (
 // record. So under a token, a recorded answer ends with a digest of its write's key, and shows the record only to a request that names that.
 // The digest is a field that the schema must never have, and never leaves the owner.
 //
-// Without a token, an answer that has text ends with the digest too, in a field that hides nothing: see erased.go.
+// Without a token, an answer that has text ends with the digest too, in a field that binds only narrow tokens: see erased.go.
+// Any other answer, and any from before format 7, may be of whatever key. It shows a narrow token only its fate.
 // A write may be logged after an erasure whose note has a higher seq. Its lag, in a field before the digest, tells it from that record's writes.
 
 const guardField, labelField, lagField, digestSize = 15, 14, 2047, 8
@@ -72,25 +72,31 @@ func mayEndInDigest(recorded []byte) bool {
 }
 
 // EncodedFor is Refill and ShowFor for an answer as it is recorded.
-func EncodedFor(recorded, key, ops []byte) []byte {
-	if !mayEndInDigest(recorded) {
+func EncodedFor(recorded, key, ops []byte, scoped bool) []byte {
+	if !scoped && !mayEndInDigest(recorded) {
 		return recorded
 	}
 	answer := call.DecodeAnswer(recorded)
 	Refill(answer, ops)
-	ShowFor(answer, key)
+	ShowFor(answer, key, scoped)
 	return api.AppendMessage(nil, answer)
 }
 
-// ShowFor leaves in an answer, which may be nil, what a request for a key may see.
-func ShowFor(answer *api.Answer, key []byte) {
-	for ; answer != nil; answer = answer.Original {
-		if label := answer.ProtoReflect().GetUnknown(); len(label) > 0 {
-			answer.ProtoReflect().SetUnknown(nil)
-			digest := label[max(0, len(label)-1-digestSize):]
-			if digest[0] == tagOf(guardField) && !bytes.Equal(digest, appendDigest(nil, guardField, key)) {
-				call.LeaveOnlyFate(answer)
-			}
-		}
+// ShowFor leaves in an answer, which may be nil, what a request for a key may see. Scoped is that of its call.
+func ShowFor(answer *api.Answer, key []byte, scoped bool) {
+	for answer.GetOriginal() != nil {
+		answer = answer.Original
+	}
+	if answer == nil {
+		return
+	}
+	shows := !scoped
+	if label := answer.ProtoReflect().GetUnknown(); len(label) > digestSize {
+		answer.ProtoReflect().SetUnknown(nil)
+		guards := label[len(label)-1-digestSize] == tagOf(guardField)
+		shows = shows && !guards || digestIn(label) == digestOf(key)
+	}
+	if !shows {
+		call.LeaveOnlyFate(answer)
 	}
 }

@@ -1,6 +1,7 @@
 package owner_test
 
 import (
+	"cmp"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -33,6 +34,38 @@ func TestAnAnswerShowsItsRecordOnlyUnderItsOwnKey(t *testing.T) {
 				require.Empty(t, fate.ProtoReflect().GetUnknown())
 			}
 			r.failOver(0)
+		}
+	}
+}
+
+// Such an outcome is from before the cluster had tokens, or from before format 7.
+func TestAnAnswerWithoutAGuardShowsANarrowTokenNoOtherRecord(t *testing.T) {
+	r := newRig(t)
+	counted, moved := addOne("scanner", start, 0), addOne("scanner", start+1, 0)
+	moved.Ops = append(moved.Ops, &api.Op{Op: &api.Op_Set{Set: &api.Set{Field: "state", To: "paid"}}})
+	for _, w := range []*api.WriteRequest{counted, moved} {
+		require.Contains(t, r.settled(r.send(w)).answer().String(), "total")
+	}
+	shows := func(request *api.Request, scoped bool) bool {
+		again := &attempt{t: t}
+		c := call.New(request, again)
+		c.Deadline, c.Sender, c.Scoped = r.now.Mono+timeout.Call, call.SenderOf("scanner"), scoped
+		r.owner.Submit(c)
+		answer := cmp.Or(r.settled(again).answer().Original, again.answer())
+		require.Equal(t, api.Outcome_APPLIED, answer.Outcome)
+		return len(answer.Results) > 0
+	}
+	for _, w := range []*api.WriteRequest{counted, moved} {
+		// Only an outcome with text says which key it is of.
+		retry := &api.Request{Request: &api.Request_Write{Write: w}}
+		require.True(t, shows(retry, false))
+		require.Equal(t, w == moved, shows(retry, true))
+		for _, key := range []string{w.Key, "van/17"} {
+			id := &api.WriteID{Client: w.Client, Seq: w.Seq, Key: key}
+			for _, request := range []*api.Request{{Request: &api.Request_Cancel{Cancel: id}}, {Request: &api.Request_Outcome{Outcome: id}}} {
+				require.True(t, shows(request, false))
+				require.Equal(t, w == moved && key == w.Key, shows(request, true), "%v", request)
+			}
 		}
 	}
 }

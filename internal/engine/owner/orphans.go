@@ -25,7 +25,7 @@ func (o *Owner) answerSearch(t *task, answer *api.Answer) {
 	if t.answered() {
 		return
 	}
-	once.ShowFor(answer, t.call.Brief().Key())
+	once.ShowFor(answer, t.call.Brief().Key(), t.call.Scoped)
 	id := t.call.Request().GetOutcome()
 	if !isSearch(id) || answer.Outcome != api.Outcome_EXPIRED || answer.Position != 0 {
 		o.answer(t, answer)

@@ -53,7 +53,7 @@ func (o *Owner) judge(t *task) {
 		answer := once.ExpiredWith(found.Record, brief.Fingerprint)
 		once.Refill(answer.Original, opsOf(brief))
 		refillParts(answer.Original, t.call)
-		if once.ShowFor(answer, brief.Key()); attempt.Seq < o.applied.Times.Horizon {
+		if once.ShowFor(answer, brief.Key(), t.call.Scoped); attempt.Seq < o.applied.Times.Horizon {
 			o.answer(t, answer)
 		} else {
 			// Only this owner's clock says so. The next owner's might not.
@@ -62,7 +62,7 @@ func (o *Owner) judge(t *task) {
 	case once.Recorded:
 		o.env.Stats.Duplicates++
 		if once.IsRetry(found.Record, brief.Fingerprint) {
-			answer := withPartsRefilled(once.EncodedFor(found.Record.Answer, brief.Key(), opsOf(brief)), t.call)
+			answer := withPartsRefilled(once.EncodedFor(found.Record.Answer, brief.Key(), opsOf(brief), t.call.Scoped), t.call)
 			o.respondEncoded(o.tasks.finish(t), answer)
 		} else {
 			o.answer(t, once.Reused())

@@ -92,7 +92,7 @@ func (r *Router) sendFlight(f *flight) {
 	} else {
 		body = f.call.AppendRequest(body)
 	}
-	r.sendBody(f.to, wire.Message{Kind: f.kind, ID: r.env.FirstID + f.number, Body: body, Sender: uint32(f.call.Sender)})
+	r.sendBody(f.to, wire.Message{Kind: f.kind, ID: r.env.FirstID + f.number, Body: body, Sender: uint32(f.call.Sender), Scoped: f.call.Scoped})
 }
 
 // Replied takes the reply to a forwarded call.

@@ -45,6 +45,7 @@ func FuzzPacket(f *testing.F) {
 		{Kind: wire.Raft, Raft: wire.RaftMessage{Type: pb.MsgHeartbeatResp, Term: 2, Unwilling: true}},
 		{Kind: wire.Forward, ID: 5, Body: []byte("request")},
 		{Kind: wire.Forward, ID: 6, Body: []byte("request"), Sender: 1 << 31},
+		{Kind: wire.Forward, ID: 6, Body: []byte("request"), Sender: 1, Scoped: true},
 		{Kind: wire.Reply, ID: 5, Body: []byte("response")},
 		{Kind: wire.WhoOwns},
 		{Kind: wire.Owner, Node: 3, Term: 4},

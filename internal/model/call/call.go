@@ -31,6 +31,8 @@ type Call struct {
 	// Forwarded marks a call from another node. It is never forwarded again.
 	Forwarded  bool
 	allowsPage bool
+	// Scoped is set if the sender's token covers only some keys.
+	Scoped bool
 	// Sender is who asks.
 	Sender Sender
 	// Deadline is on the node's monotonic clock.
@@ -119,7 +121,7 @@ func (cs *copies) Reply(response *api.Response) {
 func (c *Call) IsCopy(other *Call) bool {
 	a, b := c.Brief(), other.Brief()
 	sameID := a.Seq != 0 && a.Seq == b.Seq && a.keyAt == b.keyAt
-	return sameID && c.Forwarded == other.Forwarded && a.Kind == b.Kind && a.After == b.After && a.Strict == b.Strict &&
+	return sameID && c.Forwarded == other.Forwarded && c.Scoped == other.Scoped && a.Kind == b.Kind && a.After == b.After && a.Strict == b.Strict &&
 		a.Lineage == b.Lineage && bytes.Equal(a.text, b.text) && c.request.GetOutcome().GetTrace() == other.request.GetOutcome().GetTrace()
 }
 

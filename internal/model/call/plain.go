@@ -58,7 +58,7 @@ func (s *Space) TakePlain(message []byte, replier Replier) bool {
 		b.maxStaleMillis = p.MaxStaleMillis
 	}
 	b.text, b.Strict = text, p.Strict
-	s.Replier, s.Forwarded, s.Sender, s.Deadline = replier, false, 0, 0
+	s.Replier, s.Forwarded, s.Scoped, s.Sender, s.Deadline = replier, false, false, 0, 0
 	s.tag, s.request, s.encoded = p.Tag, nil, append(room, message...)
 	return true
 }

@@ -177,6 +177,11 @@ func (p *pass) sender() call.Sender {
 	return p.account.sender
 }
 
+// sign tells a call's owner who asks.
+func (p *pass) sign(c *call.Call) {
+	c.Sender, c.Scoped = p.sender(), p.grant != nil && len(p.grant.Prefixes) > 0
+}
+
 func (a *account) countOpen(work int64) {
 	if a != nil {
 		a.open.Add(work)

@@ -200,7 +200,7 @@ func (b *batch) chain() {
 
 // submit judges each write by itself, as if it had come alone.
 func (b *batch) submit() {
-	calls, sender := make([]*call.Call, 0, len(b.steps)), b.pass.sender()
+	calls := make([]*call.Call, 0, len(b.steps))
 	for _, l := range b.steps {
 		c := l.call
 		if c == nil {
@@ -214,7 +214,7 @@ func (b *batch) submit() {
 			c.refuse(refusal)
 			continue
 		}
-		c.call.Sender = sender
+		b.pass.sign(&c.call.Call)
 		b.countOpen(b.pass.account, &c.call.Call, 1)
 		calls = append(calls, &c.call.Call)
 	}

@@ -209,7 +209,7 @@ type httpCall struct {
 func (d *door) newCall(p *pass, request *api.Request, replies chan<- *httpCall) *httpCall {
 	c := &httpCall{door: d, account: p.account, replies: replies}
 	c.call.Reset(request, p.replier(request, c))
-	c.call.Sender = p.sender()
+	p.sign(&c.call)
 	c.call.Prepare()
 	d.countOpen(c.account, &c.call, 1)
 	return c

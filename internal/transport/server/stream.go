@@ -142,7 +142,8 @@ func (st *stream) prepare(c *streamCall, message []byte, now time.Time) bool {
 	if brief.IsWrite() {
 		c.original = st.copies.note(message, brief.Seq, time.Duration(server.window.Load()), now)
 	}
-	c.load, c.call.Sender = loadOf(&c.call.Call), st.pass.sender()
+	c.load = loadOf(&c.call.Call)
+	st.pass.sign(&c.call.Call)
 	return true
 }
 
