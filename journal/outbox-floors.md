@@ -116,26 +116,30 @@ If the floor was dropped by a recovery, a node of 1.3.0 answers that look-up onl
 | Send the floor's lineage in the search itself. | It saves a look-up, but nodes of 1.3.0 refuse a new field. |
 | Use the write's own lineage, which the file has already. | A write that was queued offline has none, and its floor may be of a later one. |
 | Take a fold for a sign when there is no date. | After some months most names have folded streams, so a restore of a cluster that was ever recovered would expire most backlogs. The device's clock decides there. |
-| Record each backup's lineage, and each recovery's time, in the map. | It would give exact dates and need no exception. It changes the frozen format, so it is left for the next one. |
+| Record each backup's lineage, and each recovery's time, in the map. | It would give exact dates and need no exception. It had to wait for [format 10](#exact-dates). |
 
-## Exact dates, tried in the model
+## Exact dates
 
-We tried the last row of that table in the model, and have not built it. [The patch](runs/dated-disasters-in-the-model.patch) gives the model's map a list of all disasters, each with its time and the shard that it recovered. A backup carries the list, and a restore continues it.
-The owner then needs one rule and no exception. A floor that its shard lacks falls only if the claims' shard was recovered *after* the disaster that ended the floor's lineage. It falls to the earliest time of any disaster since.
+Format 10 has the last row of that table. A recovery's step in the map has its cluster time. A backup's manifest has the cluster's lineage and all the restores and recoveries that led to it, and a restore keeps that in its map (`cluster.Past`).
+The owner then needs one rule and no exception. **A floor that its shard lacks falls only if the claims' shard was recovered after the disaster that ended the floor's lineage. It falls to the earliest time of any disaster between the two.**
+A recovery's time is taken a second early, as nodes' clocks differ. The libraries need no change, so those of 1.4.0 gain as well.
 
-Each mix had 300 seeds. All stories and all seeds pass with and without the patch, so neither gave a wrong answer.
+- Where a date is missing, because a recovery or a backup was made below format 10, the earlier rule decides. It also does for a lineage that the map can't place.
+- A lineage that began after the backup ended with the restore. One of a restore that was given up counts as ended by the first restore in the list, as nothing says which backup it came from.
+- A manifest may name a recovery that came after its cut, which only lowers floors further. It must lack none, so it says nothing if the node that was asked lags behind the cut.
 
-| Mixes with recoveries | Writes | Unsent writes that ended as `EXPIRED`, today | With exact dates |
+The rule was first tried in the model. The model now keeps a real map, and asks the nodes' own code. Each mix with stream tables and recoveries is played in both formats, with 300 seeds.
+
+| Mixes | Writes | Unsent writes that ended as `EXPIRED`, in format 9 | In format 10 |
 |---|--:|--:|--:|
-| Nine with right clocks | 80,000 | 261 | 121 |
-| Seven with fast times | 61,000 | 606 | 335 |
-| Two that forget outcomes and have no stream table | 18,000 | 1,593 | 1,554 |
+| Six with right clocks | 54,000 | 139 | 85 |
+| Five with fast times | 46,000 | 444 | 242 |
 
-- **It ends both forms of [lowered-floor-expires-a-backlog](bugs/lowered-floor-expires-a-backlog.md) in the model.** The patch has a test of each, which fails without it.
-- **It does not end all expiry of unsent writes.** With one device, right clocks and no late message, 6 of 10,370 writes still expire, where 12 did. We have not looked into those six.
-- **It drops both exceptions** that the last two items of [fast-time-hides-a-sent-write](bugs/fast-time-hides-a-sent-write.md#what-is-left) rest on. But the model has no story of those cases, and makes no recovery while its time is fast. So that it mends them is still only reasoning.
-- **A wrong guess.** We first began every search 0.1 s before its disaster. Below a restore's fence an id counts as foreign, so the search saw no follow-up, and the story `floor-above-a-follow-up` sent its write again. Only a recovery's time may have such a margin.
+With 3,000 seeds of these mixes, and of two in which recoveries are made while the time is fast, no seed gave a wrong answer. `expired_test.go` bounds each mix's count, so a fix that gives up more writes fails it.
 
-To build it, `cluster.Recovery` needs its time and its shards, a backup must store the map's list, and `cluster.Restore` must keep that. `Map.Left` and `Origins.Unclaimed` would use them from format 10 on. The libraries need no change.
+- **It does not end all expiry of unsent writes.** With one device, right clocks and no late message, 34 of 105,570 writes still expire. We read three of the twelve seeds. In two, the write's id was saved but not yet sent when its shard was recovered, and the file can't know that no copy left.
+  In the third, a recovery came within a second of the floor, which no operator can do.
+- **A wrong guess.** We first began every search a little before its disaster. Below a restore's fence an id counts as foreign, so the search saw no follow-up, and the story `floor-above-a-follow-up` sent its write again. Only a recovery's time may have such a margin.
+- **Weighed: count only disasters of the write's own shard.** That would lower fewer floors. But the owner is also asked about an id from another shard, which bounds a write's age, and can't tell the two apart.
 
-The random test now bounds these expired writes for each mix (`expired_test.go`), so a fix that gives up more of them fails it.
+It costs about 60 bytes for each disaster and 5 for each recovered shard, in each manifest and in a restored cluster's map.

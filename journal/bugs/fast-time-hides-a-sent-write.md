@@ -33,6 +33,8 @@ and the newer copy applied the write again. **Third fix,** since removed: a floo
 
 **Last fix.** [A floor keeps its lineage](../outbox-floors.md#a-floor-keeps-its-lineage), and holds only in a history that has its record. Otherwise it falls to the time at which that lineage ended. This one rule replaces the second and third fixes.
 
+**Fix in format 10.** The map has [exact dates](../outbox-floors.md#exact-dates) of all restores and recoveries, and the rule has no exception. That ends the last three items below, unless a recovery or a backup was made before the upgrade.
+
 ## What is left
 
 - **A write that 1.3.0 queued** keeps its floor, which may be a time. `test/known/fast-time-hides-a-sent-write` shows the double in the model. Take two histories with a floor F, one record of the stream at H below F, and a lost claim.
@@ -43,12 +45,11 @@ and the newer copy applied the write again. **Third fix,** since removed: a floo
   [as for a write without a floor](lost-claim-doubles-a-follow-up.md). In format 8, a fast id from another shard can also make a write with a sound floor look young.
 - **The same, and a copy of the file then sends more writes of that stream below the floor, and a restore follows the recovery.** The stream then seems to have begun after its claims were lost, so the owner leaves the floor alone.
   That also happens if only the write's follow-up was kept. [An attempt](../runs/floors-without-the-exception.patch) drops this exception. But then every ordinary restore of a cluster that was ever recovered expires backlogs, and `TestAnIDFromBeforeADroppedFloorIsNoSign` fails.
-  This case is not beyond mending: a restore would have to record its backup's lineage in the map. Format 9 was frozen before we saw that.
-- **Three disasters, of which the map has kept too little.** Both cases are the price of [a fix for right clocks](lowered-floor-expires-a-backlog.md), and the same record in the map would mend them.
+- **Three disasters, of which the map has kept too little.** Both cases are the price of [a fix for right clocks](lowered-floor-expires-a-backlog.md).
   In one, the floor's lineage already has a recovery, a further recovery sets the time back, another loses the claim, and the cluster is restored after the right time has passed the floor.
   In the other, a recovery is made while the time is fast, a second sets the time back, a third loses the claim, and the backup is opened after the right time has passed the first.
 
-The last three items are from reasoning, and have no script.
+`TestThreeDisastersHideNoSentWrite` plays both cases of the last item in the model. Each applies a write twice in format 9, and once in format 10. The two items before it are from reasoning.
 
 ## Tests
 

@@ -1,6 +1,6 @@
 # lowered-floor-expires-a-backlog
 
-**State.** Fixed in part: for one disaster. No release had the bug. No write was doubled.
+**State.** Fixed for one disaster, and in format 10 for any number. No write was doubled.
 
 **Found by** an independent test of [the floors' lineages](../outbox-floors.md#a-floor-keeps-its-lineage), minutes after they landed. The independent check of the promises met the first form too.
 
@@ -19,13 +19,14 @@ A recovery without a date of its own keeps that of the one before, unless that d
 
 We first also demanded that the floor be later than the recovery. But the map knows that time only to a few minutes, and the backlog of the test still expired.
 
-**Cost.** Two forms of [fast-time-hides-a-sent-write](fast-time-hides-a-sent-write.md#what-is-left) are open again. Each needs fast clocks, three disasters and an old backup of the outbox.
+**Cost.** Below format 10, two forms of [fast-time-hides-a-sent-write](fast-time-hides-a-sent-write.md#what-is-left) are open again. Each needs fast clocks, three disasters and an old backup of the outbox.
 
-**What is left** takes two disasters before the outbox next writes to the shard. The writes then end as `EXPIRED`, and are not sent.
+**What is left below format 10** takes two disasters before the outbox next writes to the shard. The writes then end as `EXPIRED`, and are not sent.
 
 - A floor falls to the start of a recovery's minute. If a recovery comes seconds after the floor and a second one follows, the writes of that minute pass for signs. That showed on real nodes.
 - A floor that a cluster's first recovery has dropped falls to nothing at a later restore. That showed in the model.
 
-[Exact dates in the map](../outbox-floors.md#exact-dates-tried-in-the-model) end both in the model, and are not yet built.
+**Fix in format 10.** [Exact dates in the map](../outbox-floors.md#exact-dates) end both, unless one of the recoveries or the backup was made before the upgrade.
 
 **Test.** `TestAStreamThatRanThroughARecoveryKeepsItsFloorInARestore` and `TestTheRoundsOfOneRecoveryShareItsDate` in `engine/owner` fail without the fix. On real nodes, both of the finder's stories now apply all 20 writes.
+`TestTwoDisastersExpireNoBacklog` plays the last two forms in the model, in both formats. `TestARestoredClusterKnowsTheDatesOfItsSource` in `test` asks real nodes after two recoveries and a restore.

@@ -98,6 +98,8 @@ type Restore struct {
 	Cut    uint64 `json:"cut"`
 	// Skip is that of a backup of format 4.
 	Skip Skip `json:"skip,omitzero"`
+	// Past is that of a backup of format 10.
+	Past Past `json:"past,omitzero"`
 	// The generations from First to Last were issued for this cut. Both are 0 before any was.
 	First uint64 `json:"first,omitempty"`
 	Last  uint64 `json:"last,omitempty"`

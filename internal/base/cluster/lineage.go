@@ -16,6 +16,8 @@ type Recovery struct {
 	ID uint64 `json:"id"`
 	// Generation is the one that it gave to the shards that it recovered. It rises along the lineage.
 	Generation uint64 `json:"generation"`
+	// At is the cluster time at which a forced recovery was made, from format 10 on.
+	At uint64 `json:"at,omitempty"`
 }
 
 // RunID names one life of a node's process. It is drawn at random, so no copy of the node's disk repeats it.

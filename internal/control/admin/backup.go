@@ -18,6 +18,8 @@ type Whereabouts struct {
 	Retired  bool             `json:"retired,omitempty"`
 	// Predecessors is nil unless format 9 is in use.
 	Predecessors *cluster.Predecessors `json:"predecessors,omitempty"`
+	// Past is nil unless format 10 is in use.
+	Past *cluster.Past `json:"past,omitempty"`
 	// Protocol is that between the nodes. A verb that has another might misread what it copies.
 	Protocol string `json:"protocol"`
 	// Now is the latest cluster time that any node reported.
@@ -58,6 +60,9 @@ func (h *handler) whereabouts(*http.Request) (any, error) {
 	}
 	if state.Formats.Uses(cluster.Format9) {
 		w.Predecessors = new(state.Replaced())
+	}
+	if state.Formats.Uses(cluster.Format10) {
+		w.Past = new(state.Past())
 	}
 	for _, n := range state.Nodes {
 		if w.Names[n.ID] = n.Name; seen.Answered(n.ID) {

@@ -39,7 +39,7 @@ func (h *handler) recover(r *http.Request) (any, error) {
 			shards = append(shards, shard)
 		}
 		issued.Generation = s.NewGeneration(shards, cluster.GenerationAt(seen.Now()))
-		if len(shards) == 0 || req.Lineage != s.LineageName().String() || !s.Recover(req.Runs) {
+		if len(shards) == 0 || req.Lineage != s.LineageName().String() || !s.Recover(req.Runs, seen.Now()) {
 			return refuse(http.StatusServiceUnavailable, "a recovery needs every node's answer under the present map")
 		}
 		return nil

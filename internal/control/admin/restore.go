@@ -31,6 +31,8 @@ type Origin struct {
 	Skip cluster.Skip `json:"skip,omitzero"`
 	// Replaced becomes the map's Predecessors. It is sent only to a cluster that has format 9.
 	Replaced cluster.Predecessors `json:"replaced,omitzero"`
+	// Past is for the catalog's record. It is sent only to a cluster that has format 10.
+	Past cluster.Past `json:"past,omitzero"`
 }
 
 // Began reports whether a catalog's record is of restoring o.
@@ -181,11 +183,12 @@ func (h *handler) issue(r *http.Request, req *RestoreRequest) (any, error) {
 		}
 		issued.Generation = s.NewGeneration(shards, o.Generation)
 		// The empty cluster may have been copied too, so its first generation extends the lineage as a recovery does.
-		if restore.Last == 0 && !s.Recover(runs) {
+		if restore.Last == 0 && !s.Recover(runs, 0) {
 			return refuse(http.StatusServiceUnavailable, "a restore needs every node, and one has joined meanwhile")
 		}
 		if restore.Last = issued.Generation; anew {
 			restore.Source, restore.Cut, restore.Skip, restore.First = o.Cluster, o.Cut, o.Skip, issued.Generation
+			restore.Past = o.Past
 			if s.Formats.Uses(cluster.Format9) {
 				s.Predecessors = o.Replaced
 			}

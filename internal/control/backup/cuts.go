@@ -99,7 +99,7 @@ func (t *taker) cut(ctx context.Context) (bool, error) {
 	if m.Boot = dateByBoot(view); view.Restore != nil {
 		m.RestoredFrom = view.Restore.Source
 	}
-	m.Predecessors = view.Predecessors
+	m.Predecessors, m.Past = view.Predecessors, pastOf(view, m.Cursors)
 	if err := t.readRevoked(ctx); err != nil {
 		return false, fmt.Errorf("reading what is revoked: %w", err)
 	}

@@ -188,6 +188,9 @@ func (r *restorer) check(ctx context.Context) (err error) {
 	if r.cluster.view().Predecessors != nil { // Nodes of format 8 refuse a field that they do not know.
 		r.origin.Replaced = r.replaced()
 	}
+	if r.cluster.view().Past != nil {
+		r.origin.Past = m.Past
+	}
 	if err := r.step(ctx, "check", nil, new(struct{})); err != nil {
 		return err
 	}

@@ -38,7 +38,7 @@ func recoverWith(s *State, nodes ...*testNode) {
 		answered[me.ID] = cluster.RunID(n.cfg.Disks.Own().Runs[0].Nonce)
 	}
 	s.NewGeneration([]uint32{0}, 0)
-	s.Recover(answered)
+	s.Recover(answered, 0)
 }
 
 // putBack stops the node, and gives it a stopped copy's directory.

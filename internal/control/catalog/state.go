@@ -68,8 +68,13 @@ func (s *State) NewGeneration(shards []uint32, floor uint64) uint64 {
 }
 
 // Recover extends the lineage by the generation that was just issued, if every node has answered. It is for use inside an edit.
-func (s *State) Recover(answered map[cluster.NodeID]cluster.RunID) bool {
-	return s.Extend(cluster.Recovery{ID: identity.Random(), Generation: slices.Max(s.Generations)}, answered)
+// A forced recovery gives the cluster time, and a restore 0.
+func (s *State) Recover(answered map[cluster.NodeID]cluster.RunID, now uint64) bool {
+	step := cluster.Recovery{ID: identity.Random(), Generation: slices.Max(s.Generations)}
+	if s.Formats.Uses(cluster.Format10) {
+		step.At = now
+	}
+	return s.Extend(step, answered)
 }
 
 // UnmarshalJSON gives the newer settings and a lineage to a map from before format 5.

@@ -81,6 +81,10 @@ func (o *Origins) Unclaimed(stream string, floor uint64, lineage cluster.Lineage
 		return 0, 0
 	}
 	claims := api.ShardOf(api.ClaimKey(stream), len(m.Generations))
+	if lowest := m.Past().LowestBetween(lineage, claims, uint64(clockError.Microseconds())); lowest != 0 {
+		return lowest, math.MaxUint64
+	}
+	// Below format 10 the map has only the minutes of some recoveries, and nothing of a backup's past.
 	left, beforeRecovery := m.Left(lineage, m.Generation(claims), now)
 	from = max(left, api.MinSeq)
 	switch {

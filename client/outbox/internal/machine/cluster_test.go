@@ -64,6 +64,7 @@ type shard struct {
 
 // cluster judges ids as internal/engine/once does.
 type cluster struct {
+	dates
 	now, window, keep int64
 	shards            []*shard
 	// A restore counts the one up, and a recovery the other.
@@ -119,6 +120,7 @@ func (s *shard) cut(at int64) (claims bool) {
 }
 
 func (c *cluster) recover(s *shard, at int64) {
+	c.noteRecovery(s)
 	date := c.now/minute*minute - second
 	if c.now/minute <= c.generation {
 		date = append([]int64{c.restoredAt}, c.steps...)[len(c.steps)]
@@ -130,7 +132,10 @@ func (c *cluster) recover(s *shard, at int64) {
 }
 
 // restore needs no note of lost claims, as a cut that has a write has its claim.
-func (c *cluster) restore(at int64) {
+func (c *cluster) restore(at int64) { c.restoreFrom(c.dates, at) }
+
+func (c *cluster) restoreFrom(source dates, at int64) {
+	c.noteRestore(source.layout)
 	c.restores, c.recoveries, c.restoredAt = c.restores+1, 0, c.now
 	c.steps, c.inherited = nil, c.recoveredAt
 	for _, s := range c.shards {
@@ -141,7 +146,7 @@ func (c *cluster) restore(at int64) {
 
 // backUp returns what restores the cluster as it is now, also if a recovery or a restore has dropped some of that meanwhile.
 func (c *cluster) backUp() (restore func()) {
-	logs, at := map[*shard][]record{}, c.now
+	logs, at, source := map[*shard][]record{}, c.now, c.dates
 	for _, s := range c.shards {
 		logs[s] = slices.Clone(s.log)
 	}
@@ -149,7 +154,7 @@ func (c *cluster) backUp() (restore func()) {
 		for s, log := range logs {
 			s.log = log
 		}
-		c.restore(at)
+		c.restoreFrom(source, at)
 	}
 }
 
@@ -283,6 +288,9 @@ func (c *cluster) doubt(id Item, w *scan, a Answer) Answer {
 
 // searchFrom returns where a search above an id of an earlier lineage must begin, as internal/engine/owner/floors.go decides that.
 func (c *cluster) searchFrom(s *shard, id Item) int64 {
+	if c.dated {
+		return c.searchFromDates(s, id)
+	}
 	var restores, recoveries int
 	_, _ = fmt.Sscanf(id.Lineage, "c%dr%d", &restores, &recoveries)
 	claims, from := c.shardOf(api.ClaimKey(id.Client)), int64(api.MinSeq)

@@ -29,6 +29,20 @@ var mostExpiredUnsent = map[string]int{
 	"late sleep forget recover restore tables parts putback": 42,
 	"late sleep restore undo tables parts putback":           17,
 	"sleep recover restore tables":                           12,
+
+	"copy late sleep forget recover restore tables dates":          5,
+	"copy late sleep forget recover restore tables fast dates":     10,
+	"copy late sleep forget recover restore tables relapse dates":  109,
+	"copy late sleep forget recover restore tables setback dates":  34,
+	"copy late sleep recover restore tables relapse dates":         74,
+	"copy late sleep recover tables setback dates":                 15,
+	"copy late sleep recover undo tables parts dates":              14,
+	"late sleep forget recover restore cancel tables parts dates":  30,
+	"late sleep forget recover restore tables parts putback dates": 30,
+	"sleep recover restore tables dates":                           6,
+
+	"copy late sleep forget recover restore undo tables relapse dates unaware": 64,
+	"copy late sleep recover restore tables relapse dates unaware":             38,
 }
 
 func (w *world) expiredUnsent() (count int) {

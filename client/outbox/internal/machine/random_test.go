@@ -45,8 +45,18 @@ var mixes = []string{
 	"sleep recover restore tables",
 }
 
-func TestRandomFaultsNeverDoubleLoseOrReorder(t *testing.T) {
+// datedMixes are for format 10. In the last ones, recoveries are also made while the time is fast.
+func datedMixes() (dated []string) {
 	for _, mix := range mixes {
+		if strings.Contains(mix, "tables") && (strings.Contains(mix, "recover") || strings.Contains(mix, "undo")) {
+			dated = append(dated, mix+" dates")
+		}
+	}
+	return append(dated, "copy late sleep recover restore tables relapse dates unaware", "copy late sleep forget recover restore undo tables relapse dates unaware")
+}
+
+func TestRandomFaultsNeverDoubleLoseOrReorder(t *testing.T) {
+	for _, mix := range slices.Concat(mixes, datedMixes()) {
 		t.Run(mix, func(t *testing.T) {
 			t.Parallel()
 			var writes, expired int
@@ -123,7 +133,7 @@ func play(t testing.TB, seed uint64, mix string) *world {
 	if has("parts") {
 		w.parts, w.hidesParts = pick(w, 10, 50), seed%8 >= 4
 	}
-	w.tables = has("tables")
+	w.tables, w.dated = has("tables"), has("dates")
 	first := w.newDevice(file{})
 	if has("old") && w.chance(50) {
 		first.queueOldWrites(has("copy"))
@@ -192,7 +202,7 @@ func play(t testing.TB, seed uint64, mix string) *world {
 			backups = append(backups, d.runAheadAndRestore())
 		case x >= 80 && x < 84 && has("relapse"):
 			cuts = append(cuts, w.now)
-			d.sendTwiceAcrossAStepBack()
+			d.sendTwiceAcrossAStepBack(has("unaware") && w.chance(50))
 		case x >= 84 && x < 88 && has("putback"):
 			cuts = append(cuts, w.now)
 			d.putBackAfterALoss(has("recover") && w.chance(50))
@@ -243,7 +253,7 @@ func (d *device) runAheadAndRestore() (backup file) {
 
 // sendTwiceAcrossAStepBack has a backlog half sent under a fast time, which a restore or a recovery sets back. An older copy of
 // the file then sends that backlog. More recoveries and restores follow, at any time, before the newer copy is opened.
-func (d *device) sendTwiceAcrossAStepBack() {
+func (d *device) sendTwiceAcrossAStepBack(recoversWhileFast bool) {
 	w := d.world
 	w.offline = true
 	for range 2 + w.rand.IntN(8) {
@@ -258,6 +268,9 @@ func (d *device) sendTwiceAcrossAStepBack() {
 	newer := d.copy()
 	d.close()
 	w.quiesce()
+	if recoversWhileFast {
+		w.recoverWhileFast(pick(w, w.shards...), w.now)
+	}
 	if w.ahead = 0; w.chance(70) {
 		w.restore(cut)
 	} else {

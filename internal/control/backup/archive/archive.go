@@ -65,6 +65,8 @@ type Manifest struct {
 	RestoredFrom string `json:"restored_from,omitempty"`
 	// Predecessors are all the clusters that this one has replaced. Backups below format 9 don't say.
 	Predecessors *cluster.Predecessors `json:"predecessors,omitempty"`
+	// Past has the restores and recoveries that the data has been through. Backups below format 10 don't say.
+	Past cluster.Past `json:"past,omitzero"`
 	// Addrs are where the nodes were, for a restore to look for them. Backups of 1.0.0 have none.
 	Addrs []string `json:"addrs,omitempty"`
 	// Cut is a shard time. The cut holds the entries with a time up to it.
