@@ -6,7 +6,6 @@ import (
 
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/base/cluster"
-	"github.com/parcelwise/waybill/internal/engine/lock"
 )
 
 // Only its home can end a lock. This file has the questions that a part's shard asks of the home.
@@ -72,7 +71,7 @@ func (ls *locks) ask(held *heldLock) {
 // asked takes the response to a question.
 func (ls *locks) asked(d *api.Delivery, response *api.Response) {
 	held := ls.on(d.Ask.KeyHash)
-	if held == nil || held.Name != lock.NameOf(d.Ask) {
+	if !held.is(d.Target, d.Ask) {
 		return
 	}
 	held.asking = false

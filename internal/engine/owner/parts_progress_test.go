@@ -107,6 +107,15 @@ func TestALockIsAskedAboutWhenItsHomeHasANewOwner(t *testing.T) {
 	require.Len(t, r.take(isAsk), 1)
 }
 
+func TestAnotherHomesPromiseDoesNotCountForALockOfTheSameName(t *testing.T) {
+	r := newPartsRig(t)
+	younger := prepareBy(10, keyA)
+	r.finished(r.deliver(younger))
+	r.respond(&api.Delivery{Target: 0, Ask: younger.Prepare.Lock}, &api.Delivered{})
+	r.finished(r.deliver(prepareBy(1, keyA)))
+	require.Len(t, r.take(isAsk), 1)
+}
+
 func TestOneRecordsQueueKeepsTheOldestAndLeavesRoomForOthers(t *testing.T) {
 	r := newPartsRig(t)
 	r.env.Limits.Set(limit.AsideCalls, 16)

@@ -110,7 +110,7 @@ func (tg *target) takeEnd(t *task, line uint32, encoded []byte) (done bool) {
 	}
 	locks := &o.needParts().locks
 	held := locks.on(end.Lock.GetKeyHash())
-	isOwn := held != nil && held.Name == lock.NameOf(end.Lock) && held.Home == followup.ShardOf(line)
+	isOwn := held.is(followup.ShardOf(line), end.Lock)
 	switch {
 	case end.FollowUp == nil:
 	case !isOwn:

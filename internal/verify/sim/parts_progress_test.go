@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"flag"
 	"io"
 	"os"
@@ -105,7 +106,8 @@ func (r *race) run(withDeath bool) {
 	contested, private := keys[2:pick(r.dice, 4, 5, 7)], keys[:2]
 	for range pick(r.dice, 1, 4, 12) {
 		r.keepWriting(contested, func(wr *write) {
-			if r.crossing = append(r.crossing, wr); len(r.crossing) == 1 {
+			r.crossing = append(r.crossing, wr)
+			if slices.SortFunc(r.crossing, byAge); r.crossing[0] == wr {
 				r.oldestSince = r.now
 			}
 		})
@@ -122,6 +124,11 @@ func (r *race) run(withDeath bool) {
 			r.violate(Liveness, "the shards keep changing their owners")
 		}
 	}
+}
+
+// byAge puts the older write first. Writes that are made at one moment have the same seq, and go by their clients' hashes.
+func byAge(a, b *write) int {
+	return cmp.Or(cmp.Compare(a.request.Seq, b.request.Seq), cmp.Compare(api.HashOf(a.request.Client), api.HashOf(b.request.Client)))
 }
 
 func (r *race) shuffledKeys() []string {

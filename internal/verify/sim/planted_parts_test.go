@@ -41,7 +41,7 @@ var plantedPartBugs = []plantedBug{
 	{
 		name: "release-frees-any-lock", breaks: AllOrNothing, seeds: FollowUpSeeds + partSeeds,
 		file: "engine/owner/parts_vote.go",
-		old:  "held.Name == lock.NameOf(end.Lock) && ", new: "",
+		old:  "held.is(followup.ShardOf(line), end.Lock)", new: "held != nil && held.Home == followup.ShardOf(line)",
 	},
 	{
 		name: "read-ignores-a-lock", breaks: AllOrNothing, seeds: FollowUpSeeds + partSeeds,
