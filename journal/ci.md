@@ -175,6 +175,5 @@ A default run at a load average of 220 failed two tests of real nodes, and both 
 
 ## A node that stopped with room to spare
 
-`TestNodeRunsOnWhenCatchingUpFillsItsDisk` failed in one default run of three, at 7124118a. The node said that its disk was full, and for 90 s that disk had 3 MiB or more free, where the test allows less. Nothing was lost.
-The node had replaced its catalog member two seconds earlier, at about the time when the test filled the disk, so those files may have changed what was free. That is a guess.
-Outside CI the test passed 36 of 36 times, twelve at once. The rules for a full disk in `core/room.go` had not changed since the last clean run of all stages. **The cause is not found.**
+`TestNodeRunsOnWhenCatchingUpFillsItsDisk` failed in one default run of three, at 7124118a. Our first guess, a change of the catalog's files, was wrong.
+The test was right, and [the product had a bug](bugs/full-node-never-applies-its-last-entries.md).

@@ -305,6 +305,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [full-bench-holds-live-shard](full-bench-holds-live-shard.md)
 - [full-disk-wedges-outbox](full-disk-wedges-outbox.md)
 - [full-disk-wedges-sqlite-outbox](full-disk-wedges-sqlite-outbox.md)
+- [full-node-never-applies-its-last-entries](full-node-never-applies-its-last-entries.md)
 - [full-node-replaced-again-and-again](full-node-replaced-again-and-again.md)
 - [full-queue-stops-go-client](full-queue-stops-go-client.md)
 - [full-queues-stop-go-outbox](full-queues-stop-go-outbox.md)
@@ -841,6 +842,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [two-cuts-of-one-time](two-cuts-of-one-time.md)
 - [two-dead-joiners-stop-a-lone-node](two-dead-joiners-stop-a-lone-node.md)
 - [two-dead-shards-close-the-spare-queue](two-dead-shards-close-the-spare-queue.md)
+- [two-homes-give-one-name](two-homes-give-one-name.md)
 - [two-kinds-in-one-op](two-kinds-in-one-op.md)
 - [two-names-one-outbox](two-names-one-outbox.md)
 - [two-recoveries-both-serve](two-recoveries-both-serve.md)

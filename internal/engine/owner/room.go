@@ -15,7 +15,7 @@ import (
 
 // HasRoom reports whether a write could be evaluated now.
 func (o *Owner) HasRoom() bool {
-	if disk := o.env.DiskRoom; disk != nil && disk.Load() <= 0 {
+	if o.env.DiskIsFull() {
 		return false
 	}
 	return o.pending.size < o.env.Limits.Of(limit.PendingBytes)-o.env.pendingSize
@@ -69,3 +69,6 @@ func (o *Owner) leaveRoom() {
 	o.grow(-o.pending.size)
 	o.env.waiting = slices.DeleteFunc(o.env.waiting, func(other *Owner) bool { return other == o })
 }
+
+// DiskIsFull reports whether DiskRoom is used up.
+func (env *Env) DiskIsFull() bool { return env.DiskRoom != nil && env.DiskRoom.Load() <= 0 }

@@ -72,6 +72,35 @@ func TestFullNodeDoesNotLogItsUnappliedEntriesAgain(t *testing.T) {
 	})
 }
 
+func TestFullNodeAppliesWhatItHasThoughItsOwnerDoesNotKnowOfThat(t *testing.T) {
+	for name, restarts := range map[string]bool{"its answer was lost": false, "the owner is new": true} {
+		t.Run(name, func(t *testing.T) {
+			shape := forLargeWrites()
+			shape.latency = 60 * time.Millisecond
+			tellOn(t, shape, func(s script) {
+				owner, full, _ := s.cast()
+				unapplied := func() int { return len(full.process.core.Replica(0).Log().Unapplied()) }
+				s.apply(owner)
+				s.runFor(time.Second)
+				s.cut(full, owner, 200*time.Millisecond)
+				s.submitLarge(owner, s.keys[0])
+				s.until("the follower has the entry", func() bool { return unapplied() > 0 })
+				full.space = &core.DiskSpace{Size: 1 << 30, Free: 2 << 20}
+				s.submitLarge(owner, s.keys[0])
+				if restarts {
+					s.runFor(100 * time.Millisecond)
+					owner.stop(killed)
+					s.runFor(time.Second)
+					owner.start()
+				}
+				s.runFor(15 * time.Second)
+				s.Zero(unapplied(), "the node keeps room for these, which it can't use")
+				full.space = nil
+			})
+		})
+	}
+}
+
 func TestOwnerLogsNoMoreOfABurstThanFits(t *testing.T) {
 	shape := forLargeWrites()
 	shape.shards = 30
