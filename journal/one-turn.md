@@ -123,5 +123,4 @@ The simulator has since got [seeds with turns](../internal/verify/sim/families.m
 In the benchmark the rounds take about 7.8 µs with a lap of 12 ms, of which replication's own code and its prefetching are about a third. No part of that takes over 0.2 µs but the prefetching.
 A longer lap is the only lever that we know, and the p99 has no room for one.
 
-One of 5,120 fresh seeds with turns fails, 8107550000000001064, and turns are not its cause. It shrinks `RoutedCalls` from 32,768 to 2, and draws a write with three parts in one remote shard, whose third prepare is then always refused.
-The simulator already bounds a write's parts by the limits on locks. Bounding them by this one too would change its workload, and has yet to be reviewed.
+One of 5,120 fresh seeds with turns failed, and [turns were not its cause](bugs/own-prepares-crowd-each-other-out.md).

@@ -560,6 +560,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [oversize-put-wedges-outbox](oversize-put-wedges-outbox.md)
 - [overtaken-restore-leaves-its-settings](overtaken-restore-leaves-its-settings.md)
 - [own-cancel-ends-as-lost](own-cancel-ends-as-lost.md)
+- [own-prepares-crowd-each-other-out](own-prepares-crowd-each-other-out.md)
 - [package-replaces-a-running-node](package-replaces-a-running-node.md)
 - [padded-limit-is-octal](padded-limit-is-octal.md)
 - [page-outgrows-grpc](page-outgrows-grpc.md)

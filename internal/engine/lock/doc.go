@@ -23,8 +23,8 @@
 //     older one, there is no deadlock, and since a retry keeps its age, no write starves. A lock has one question open at a time.
 //  8. The shard also asks about each lock that a new owner finds, or that has lasted a second. That question spares an
 //     attempt that is alive, unless the attempt is waiting behind an older write elsewhere.
-//  9. Only an end removes a lock. An attempt lives until it is decided, a prepare is refused, or its home loses its term.
-//     It needs no client meanwhile. A prepare that must wait is renewed at each tick, and its shard answers the copy before.
+//  9. Only an end removes a lock. An attempt lives until it is decided, a prepare is refused, or its home loses its term. A refusal
+//     for room that its own other prepares may have taken does not count. It needs no client meanwhile. A prepare that must wait is renewed at each tick, and its shard answers the copy before.
 //
 // 10. An attempt whose shard leaves those unanswered gives up its locks in all others. Later attempts prepare there first and alone.
 // 11. Prepares wait for a record by age. If that record has no place left, the youngest is told when to come back.

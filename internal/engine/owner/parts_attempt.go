@@ -195,6 +195,9 @@ func (h *home) takeVote(d *api.Delivery, response *api.Response) {
 		a.failure = lock.Failure(uint32(index), done.FailedOp, done.Current)
 	case refusal.GetCause() == api.Cause_WAITING:
 		p.behind = refusal.Position != 0
+	case refusal.GetCause() == api.Cause_OVERLOADED && a.anyPart(func(other *part) bool { return other != p && other.shard == p.shard && other.isAwaited() }) >= 0:
+		h.giveUp(p) // The attempt's own prepares may have taken the room, so this one goes again after their votes.
+		return
 	default:
 		answer := noVote(index, d.Target, refusal).Response()
 		answer.RetryAfterMicros = response.GetRetryAfterMicros()

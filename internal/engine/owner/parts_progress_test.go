@@ -86,6 +86,17 @@ func TestAWriteThatExpiresDuringItsAttemptReleasesItsLocks(t *testing.T) {
 	require.NotNil(t, r.finished(r.readKey(keyA)).response.GetNotFound())
 }
 
+func TestAPrepareThatItsFellowsCrowdOutGoesAgainAfterTheirVotes(t *testing.T) {
+	r := newPartsRig(t)
+	write := r.finished(r.send(addTo(1, keyB, deadKey, keyIn(1, 1))))
+	prepares, vote := r.take(isPrepare), &api.Delivered{Time: start, Vote: &api.PartResults{}}
+	r.owner.Delivered(prepares[1], api.Refusal(api.Cause_OVERLOADED, "").Response())
+	require.Nil(t, write.response)
+	r.respond(prepares[0], vote)
+	r.respond(r.take(isPrepare)[0], vote)
+	require.EqualValues(t, 1, r.bagsIn(keyB))
+}
+
 func TestANewOwnerAsksAtOnceAboutEachLock(t *testing.T) {
 	r := newPartsRig(t)
 	r.finished(r.deliver(prepareBy(1, keyA)))

@@ -170,9 +170,13 @@ func (r *race) keepWriting(keys []string, made func(*write)) {
 		}
 		watchNode()
 		r.submit(m, wr.copy(), wr, func(response *api.Response) {
-			if answered = true; response.GetAnswer().Outcome == api.Outcome_UNKNOWN {
+			answered = true
+			switch answer := response.GetAnswer(); {
+			case answer.Cause == api.Cause_NO_OWNER && !slices.Contains(r.owners, nil):
+				r.after(5*time.Millisecond, send) // A slow node has sent the client away, and the libraries then try another.
+			case answer.Outcome == api.Outcome_UNKNOWN:
 				r.after(r.dice.between(retryGap/4, retryGap), send)
-			} else {
+			default:
 				r.after(0, func() { r.keepWriting(keys, made) })
 			}
 		})
