@@ -28,6 +28,22 @@ func TestAFileInAnotherOrderIsTheSameImport(t *testing.T) {
 	require.Len(t, exportedLines(t, c.addr()), 3)
 }
 
+func TestALaterCutWithTheSameRecordsIsTheSameImport(t *testing.T) {
+	config := devcluster.Config{Nodes: 1, Shards: 2}
+	old, archive := start(t, config), t.TempDir()
+	c := old.another(config)
+	begin(t, nil, "import", fileWith(t, "key,cents\na,500\nb,600\n"), old.addr()).succeeds()
+	importCut := func() string {
+		begin(t, nil, "backup", "--to", archive, old.addr()).succeeds()
+		return begin(t, nil, "import", fileWith(t, exportedText(t, "--from", archive)), c.addr()).succeeds()
+	}
+	importCut()
+	_, err := c.library("till").Write(t.Context(), "b", client.Delete("cents"))
+	require.NoError(t, err)
+	require.Contains(t, importCut(), "2 of them in an earlier run")
+	require.Len(t, exportedLines(t, c.addr()), 1)
+}
+
 func TestAnImportThatTheLastReleaseBeganFinishesOnce(t *testing.T) {
 	effort.SkipUnlessThorough(t)
 	const count = 200_000

@@ -576,6 +576,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [paused-pair-never-serves-again](paused-pair-never-serves-again.md)
 - [pgbouncer-stops-changes](pgbouncer-stops-changes.md)
 - [pings-swamp-a-slow-node](pings-swamp-a-slow-node.md)
+- [pipe-from-a-running-backup-revives-records](pipe-from-a-running-backup-revives-records.md)
 - [piped-export-leaves-plain-text](piped-export-leaves-plain-text.md)
 - [plain-backup-passes-the-key-check](plain-backup-passes-the-key-check.md)
 - [plain-write-passes-a-reissued-one](plain-write-passes-a-reissued-one.md)
@@ -693,6 +694,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [restore-forgets-revoked-certificates](restore-forgets-revoked-certificates.md)
 - [restore-ignores-a-successors-revocations](restore-ignores-a-successors-revocations.md)
 - [restore-keeps-outcomes-less-long](restore-keeps-outcomes-less-long.md)
+- [restore-leaves-no-word](restore-leaves-no-word.md)
 - [restore-misses-a-running-successor](restore-misses-a-running-successor.md)
 - [restore-misses-old-cluster-without-tls](restore-misses-old-cluster-without-tls.md)
 - [restore-returns-before-ready](restore-returns-before-ready.md)
@@ -741,6 +743,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [scrub-passes-a-patched-file](scrub-passes-a-patched-file.md)
 - [scrub-reads-the-cache](scrub-reads-the-cache.md)
 - [second-jump-forgets-the-first](second-jump-forgets-the-first.md)
+- [second-run-ignores-rehearsal](second-run-ignores-rehearsal.md)
 - [second-shortening-drops-outcomes-early](second-shortening-drops-outcomes-early.md)
 - [second-start-in-a-tie-erases-records](second-start-in-a-tie-erases-records.md)
 - [set-aside-data-cannot-come-back](set-aside-data-cannot-come-back.md)

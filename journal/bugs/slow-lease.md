@@ -10,4 +10,6 @@
 
 **Fix.** It does so only while they are over 100 ms late (`liveness/pace.go`). None of 36 seeds with thin links changed an owner, before or after.
 
+**Cost.** None was seen in those seeds.
+
 **Test.** `TestAPauseIsFoundQuicklyAfterABurstOnALinkWithinThePromise` in `liveness`.

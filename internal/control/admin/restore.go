@@ -3,6 +3,7 @@ package admin
 import (
 	"cmp"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
@@ -93,6 +94,9 @@ func (o *Origin) fits(s *catalog.State) error {
 		return refuse(http.StatusConflict, "the backup has format %d, which this version no longer reads: restore it with an earlier one, and upgrade", o.Format)
 	case o.Settings.Shards != s.Shards:
 		return refuse(http.StatusConflict, "the backup has %d shards, and this cluster %d: found one with --shards %[1]d", o.Settings.Shards, s.Shards)
+	case s.Restoring() && s.Restore.First != 0 && slices.Contains(s.Predecessors.Clusters, s.ID) != slices.Contains(o.Replaced.Clusters, s.ID):
+		// Clients may have been told which it is.
+		return refuse(http.StatusConflict, "only one of this run and the one that began the restore has --rehearsal: give the first run's flags, or found a new cluster")
 	}
 	return CheckNotRestored(s.Restore)
 }

@@ -124,7 +124,7 @@ func (im *importer) read(ctx context.Context) error {
 	}
 	im.cut, im.queued = contents.Cut, make([]map[string][]importfile.Queued, im.shards)
 	im.result.Refused = uint64(contents.Refused)
-	count, ofCut := 0, contents.Cut
+	count, ofQueued := 0, uint64(0)
 	for key, queued := range contents.Queued {
 		shard := api.ShardOf(key, im.shards)
 		if im.queued[shard] == nil {
@@ -135,9 +135,10 @@ func (im *importer) read(ctx context.Context) error {
 		for _, q := range queued {
 			encoded = api.AppendMessage(encoded, q.QueuedFollowUp)
 		}
-		ofCut += xxhash.Sum64(encoded) // A sum does not depend on the map's order.
+		ofQueued += xxhash.Sum64(encoded) // A sum does not depend on the map's order.
 	}
-	im.name, im.inOrder.name = xxhash.Sum64String(im.Label)+ofCut, im.inOrder.name+ofCut
+	// The name leaves the cut's time out, as a continuous backup of an idle cluster goes on making cuts with the same records.
+	im.name, im.inOrder.name = xxhash.Sum64String(im.Label)+ofQueued, im.inOrder.name+ofQueued+im.cut
 	if im.cut != 0 {
 		im.Say(fmt.Sprintf("this is the cut of %s, with %d queued follow-ups and commits to finish", archive.Describe(im.cut), count))
 	}

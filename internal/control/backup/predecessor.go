@@ -53,8 +53,8 @@ func (r *restorer) checkOldNode(ctx context.Context, addr string) error {
 	switch {
 	case err == nil && slices.Contains(r.replaced().Clusters, view.Cluster) && !view.Retired:
 		return fmt.Errorf("the old cluster still runs at %s, and could apply writes that the restored one refuses. "+advice, addr, view.Cluster)
-	case err == nil && view.Cluster == r.plan.Manifest.Cluster, mayBeANode(err) && admin.SaysRetired(ctx, addr):
-		r.sawRetired.Store(true)
+	case err == nil && slices.Contains(r.replaced().Clusters, view.Cluster), mayBeANode(err) && admin.SaysRetired(ctx, addr):
+		r.sawRetired.Store(addr, true)
 	case mayBeANode(err):
 		return fmt.Errorf("the old cluster may still run at %s, which answers but won't say, as if it had other keys or were starting (%v). "+
 			"Stop it, or give --beside-old if you know that it is no such node, or if no client will write to the restored one", addr, err)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -48,8 +49,8 @@ type restorer struct {
 	plan    *archive.Plan
 	origin  admin.Origin
 	began   time.Time
-	// sawRetired is set once a node of the old cluster has said that it is retired.
-	sawRetired atomic.Bool
+	// sawRetired has the addresses at which a node of an old cluster has said that it is retired.
+	sawRetired sync.Map
 	// revoked has all that the old cluster is known to have revoked, up to the time revokedAt. That is 0 if nothing is known.
 	revoked   revocation.Entries
 	revokedAt uint64
@@ -95,7 +96,6 @@ func Restore(ctx context.Context, config RestoreConfig) (Summary, error) {
 		return Summary{}, fmt.Errorf("%w\nThe cluster was not changed", err)
 	}
 
-	r.noteRehearsal(ctx)
 	if err := r.revokeAgain(ctx); err != nil {
 		return Summary{}, fmt.Errorf("revoking the tokens that the old cluster had revoked: %w", err)
 	}
@@ -116,6 +116,7 @@ func Restore(ctx context.Context, config RestoreConfig) (Summary, error) {
 	if err := r.checkOldIsGone(ctx); err != nil { // It may have come back meanwhile.
 		return summary, fmt.Errorf("%w\nThe cluster stays closed until a restore ends", err)
 	}
+	r.noteRehearsal(ctx)
 	r.owed = r.ownTokensEnd(time.UnixMicro(int64(r.fence)))
 	if err := r.stepWithSettings(ctx, "open"); err != nil {
 		return summary, err

@@ -2,7 +2,9 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/parcelwise/waybill/internal/base/sleep"
@@ -23,31 +25,53 @@ func (r *restorer) noteRehearsal(ctx context.Context) {
 	}
 }
 
-// noteReplaced has the old cluster's backup retire it, should both come back. It leaves no word for one that was seen to be retired,
-// or whose backup may not have stopped: that is the live cluster, beside a rehearsal that can't reach it.
+// noteReplaced has the backup of each cluster that the restore replaces retire that cluster, should both come back.
 func (r *restorer) noteReplaced(ctx context.Context) {
-	if !r.Replaces || r.sawRetired.Load() {
+	if !r.Replaces {
 		return
 	}
-	series := r.plan.Series
-	series.Name = archive.Following
-	cuts, err := series.Cuts(ctx)
-	if err == nil && len(cuts) > 0 {
-		if stoppedAt(cuts, r.lastCut, r.cutAge+time.Since(r.began)) {
-			err = series.NoteReplaced(ctx, r.cluster.view().Cluster)
-		} else if cuts[len(cuts)-1].Time > r.lastCut {
-			r.Say("the old cluster's backup has saved cuts during this restore, so that cluster runs. Unless this is a rehearsal, retire it now")
+	r.leaveWord(ctx, r.origin.Cluster, r.plan.Addrs, r.lastCut, r.cutAge)
+	for _, m := range r.successors {
+		if isLatest := !slices.ContainsFunc(r.successors, func(other *archive.Manifest) bool { return other.Cluster == m.Cluster && other.Cut > m.Cut }); isLatest {
+			r.leaveWord(ctx, m.Cluster, m.Addrs, m.Cut, 0)
 		}
-	}
-	if err != nil {
-		r.Say(fmt.Sprintf("could not leave word for the old cluster's backup, which would retire that cluster if it came back: %v", err))
 	}
 }
 
-// stoppedAt reports whether a series ends with the cut that was the cluster's last some time ago, and the next is well overdue.
-func stoppedAt(cuts []archive.Cut, lastCut uint64, ago time.Duration) bool {
-	n := len(cuts)
-	return n > 1 && cuts[n-1].Time == lastCut && ago > 3*time.Duration(cuts[n-1].Time-cuts[n-2].Time)*time.Microsecond
+// leaveWord takes a cluster's latest cut when the restore began, and the least age that it then had. It leaves no word for a cluster
+// that was seen to be retired, or whose backup may not have stopped: that is the live cluster, beside a rehearsal that can't reach it.
+func (r *restorer) leaveWord(ctx context.Context, id string, addrs []string, lastCut uint64, age time.Duration) {
+	if slices.ContainsFunc(addrs, func(addr string) bool { _, retired := r.sawRetired.Load(addr); return retired }) {
+		return
+	}
+	series := r.plan.Series
+	series.Cluster, series.Name = id, archive.Following
+	age = max(age+time.Since(r.began), r.now().Sub(time.UnixMicro(int64(lastCut)))-maxClocksBehind)
+	cuts, err := series.Cuts(ctx)
+	switch {
+	case err != nil || len(cuts) == 0:
+	case cuts[len(cuts)-1].Time > lastCut:
+		r.Say(fmt.Sprintf("the backup of cluster %s has saved cuts during this restore, so that cluster runs. Unless this is a rehearsal, retire it now", id))
+	case isOverdue(cuts, age):
+		err = series.NoteReplaced(ctx, r.cluster.view().Cluster)
+	default:
+		err = errors.New("that backup's next cut is not yet overdue, so it may still run")
+	}
+	if err != nil {
+		r.Say(fmt.Sprintf("could not leave word for the backup of cluster %s, which would retire that cluster if it came back: %v", id, err))
+	}
+}
+
+// isOverdue reports whether a series that has had no cut for so long has missed several. It goes
+// by the median of the latest gaps, as a cluster that is lost has often stalled just before.
+func isOverdue(cuts []archive.Cut, age time.Duration) bool {
+	const latest = 9
+	var gaps []uint64
+	for i := max(1, len(cuts)-latest); i < len(cuts); i++ {
+		gaps = append(gaps, cuts[i].Time-cuts[i-1].Time)
+	}
+	slices.Sort(gaps)
+	return len(gaps) > 0 && age > 3*time.Duration(gaps[(len(gaps)-1)/2])*time.Microsecond
 }
 
 // keepHeedingRestores retires the cluster once a restore has replaced it. The backup goes on, and so keeps what the cluster has taken meanwhile.

@@ -6,15 +6,37 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/control/admin"
 	"github.com/parcelwise/waybill/internal/control/backup/archive"
+	"github.com/parcelwise/waybill/internal/control/backup/bucket"
+	"github.com/parcelwise/waybill/internal/transport/peer"
 )
 
 func TestOnlyABackupThatHasPlainlyStoppedIsToldToRetireItsCluster(t *testing.T) {
 	const minute = 60_000_000
 	cuts := []archive.Cut{{Time: minute}, {Time: 2 * minute}}
-	require.True(t, stoppedAt(cuts, 2*minute, time.Hour))
-	require.False(t, stoppedAt(cuts, minute, time.Hour), "it has made a cut during the restore")
-	require.False(t, stoppedAt(cuts, 3*minute, time.Hour), "the cluster has had a single backup since")
-	require.False(t, stoppedAt(cuts, 2*minute, 2*time.Minute), "it makes cuts seldom")
-	require.False(t, stoppedAt(cuts[:1], minute, time.Hour), "nothing shows how often it does")
+	require.True(t, isOverdue(cuts, time.Hour))
+	require.False(t, isOverdue(cuts, 2*time.Minute), "it makes cuts seldom")
+	require.False(t, isOverdue(cuts[:1], time.Hour), "nothing shows how often it does")
+	require.True(t, isOverdue(append(cuts, archive.Cut{Time: 30 * minute}), 4*time.Minute), "one stall is not its interval")
+}
+
+func TestNoWordIsLeftForABackupThatMakesACutDuringTheRestore(t *testing.T) {
+	const second = 1_000_000
+	restored := nodeThatAnswers(t, func(string) any { return admin.Whereabouts{Protocol: peer.Protocol, Cluster: "abc123"} })
+	for lastCut, isLeft := range map[uint64]bool{2 * second: false, 3 * second: true, 4 * second: true} {
+		to, err := bucket.Open(t.TempDir())
+		require.NoError(t, err)
+		series := archive.Series{Bucket: to, Cluster: "old", Name: archive.Following}
+		for cut := range uint64(3) {
+			_, err := series.Commit(t.Context(), archive.Manifest{Cluster: "old", Format: cluster.BaseFormat, Cut: (cut + 1) * second}, second)
+			require.NoError(t, err)
+		}
+		r := restorer{RestoreConfig: RestoreConfig{Say: func(string) {}}, cluster: restored, plan: &archive.Plan{Series: series}, began: time.Now()}
+		r.leaveWord(t.Context(), "old", nil, lastCut, time.Hour)
+		words, err := to.List(t.Context(), "old/follow/replaced-by")
+		require.NoError(t, err)
+		require.Equal(t, isLeft, len(words) > 0, lastCut)
+	}
 }

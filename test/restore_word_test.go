@@ -1,0 +1,56 @@
+package test
+
+import (
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/parcelwise/waybill/internal/verify/devcluster"
+	"github.com/parcelwise/waybill/internal/verify/effort"
+)
+
+func TestARestoreLeavesWordForEachClusterThatItReplaces(t *testing.T) {
+	effort.SkipUnlessThorough(t)
+	config := devcluster.Config{Nodes: 1, Shards: 1, Window: shortWindow}
+	first, archive := start(t, config), t.TempDir()
+	// It ends with a single backup, as before a planned move.
+	backUpAndLose := func(c cluster) (id string) {
+		id = c.whereabouts().Cluster
+		following := begin(t, nil, "backup", "--follow", "--to", archive, "--interval=100ms", c.addr())
+		require.Eventually(t, func() bool {
+			cuts, _ := filepath.Glob(filepath.Join(archive, id, "follow", "cuts", "*"))
+			return len(cuts) >= 5
+		}, patience, 50*time.Millisecond)
+		following.kill()
+		begin(t, nil, "backup", "--to", archive, c.addr()).succeeds()
+		c.Node("n1").Kill()
+		return id
+	}
+	first.collect(first.Node("n1"), parcel)
+	firstID, second := backUpAndLose(first), first.another(config)
+	begin(t, replacing, "restore", "--from", archive, second.addr()).succeeds()
+	require.FileExists(t, filepath.Join(archive, firstID, "follow", "replaced-by", second.whereabouts().Cluster))
+
+	secondID, third := backUpAndLose(second), first.another(config)
+	begin(t, replacing, "restore", "--from", archive, "--cluster", firstID, third.addr()).succeeds()
+	require.FileExists(t, filepath.Join(archive, secondID, "follow", "replaced-by", third.whereabouts().Cluster))
+}
+
+func TestARestoreGoesOnOnlyAsWhatItWasBegunAs(t *testing.T) {
+	effort.SkipUnlessThorough(t)
+	config := devcluster.Config{Nodes: 1, Shards: 1}
+	old, archive := start(t, config), t.TempDir()
+	old.collect(old.Node("n1"), parcel)
+	begin(t, nil, "backup", "--to", archive, old.addr()).succeeds()
+	for _, flags := range [][2]string{{"--rehearsal", "--beside-old"}, {"--beside-old", "--rehearsal"}} {
+		c := old.another(config)
+		begun := begin(t, replacing, "restore", "--from", archive, flags[0], c.addr())
+		require.Eventually(t, func() bool { r := c.whereabouts().Restore; return r != nil && r.First != 0 }, patience, 20*time.Millisecond)
+		begun.kill()
+		begin(t, replacing, "restore", "--from", archive, flags[1], c.addr()).fails("--rehearsal")
+	}
+	marks, _ := filepath.Glob(filepath.Join(archive, "*", "rehearsal"))
+	require.Empty(t, marks, "no rehearsal has been opened")
+}
