@@ -9,7 +9,7 @@
 **Cause.** There were three. Any single backup after the last continuous cut counted as a sign of life. Word was left only for the cluster that was backed up, and not for one that had been restored from it.
 And the last gap between two cuts was taken for the backup's interval, although a cluster often stalls before it is lost.
 
-**Fix.** Word is left for each of those clusters whose continuous backup has made no cut during the restore, and has missed three by the median of its latest gaps. If it has not yet missed them, the restore says that it left none.
+**Fix.** Word is left for each of those clusters whose continuous backup has made no cut during the restore, and has missed three by the median of its latest gaps. The restore waits up to a minute for that, and otherwise says that it left none.
 
 **Cost.** A trial restore without `--rehearsal` can now also have the live cluster retired if that cluster's continuous backup is off, and it has taken single ones since. It must still reach no live node.
 

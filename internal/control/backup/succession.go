@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -41,6 +42,7 @@ func (r *restorer) noteReplaced(ctx context.Context) {
 // leaveWord takes a cluster's latest cut when the restore began, and the least age that it then had. It leaves no word for a cluster
 // that was seen to be retired, or whose backup may not have stopped: that is the live cluster, beside a rehearsal that can't reach it.
 func (r *restorer) leaveWord(ctx context.Context, id string, addrs []string, lastCut uint64, age time.Duration) {
+	const maxWait = time.Minute
 	if slices.ContainsFunc(addrs, func(addr string) bool { _, retired := r.sawRetired.Load(addr); return retired }) {
 		return
 	}
@@ -48,11 +50,16 @@ func (r *restorer) leaveWord(ctx context.Context, id string, addrs []string, las
 	series.Cluster, series.Name = id, archive.Following
 	age = max(age+time.Since(r.began), r.now().Sub(time.UnixMicro(int64(lastCut)))-maxClocksBehind)
 	cuts, err := series.Cuts(ctx)
+	wait := overdueAfter(cuts) - age
+	if wait > 0 && wait <= maxWait && sleep.For(ctx, wait) == nil {
+		wait = 0
+		cuts, err = series.Cuts(ctx)
+	}
 	switch {
 	case err != nil || len(cuts) == 0:
 	case cuts[len(cuts)-1].Time > lastCut:
 		r.Say(fmt.Sprintf("the backup of cluster %s has saved cuts during this restore, so that cluster runs. Unless this is a rehearsal, retire it now", id))
-	case isOverdue(cuts, age):
+	case wait <= 0:
 		err = series.NoteReplaced(ctx, r.cluster.view().Cluster)
 	default:
 		err = errors.New("that backup's next cut is not yet overdue, so it may still run")
@@ -62,16 +69,19 @@ func (r *restorer) leaveWord(ctx context.Context, id string, addrs []string, las
 	}
 }
 
-// isOverdue reports whether a series that has had no cut for so long has missed several. It goes
+// overdueAfter returns how long after its last cut a series has missed several. It goes
 // by the median of the latest gaps, as a cluster that is lost has often stalled just before.
-func isOverdue(cuts []archive.Cut, age time.Duration) bool {
+func overdueAfter(cuts []archive.Cut) time.Duration {
 	const latest = 9
+	if len(cuts) < 2 {
+		return math.MaxInt64
+	}
 	var gaps []uint64
 	for i := max(1, len(cuts)-latest); i < len(cuts); i++ {
 		gaps = append(gaps, cuts[i].Time-cuts[i-1].Time)
 	}
 	slices.Sort(gaps)
-	return len(gaps) > 0 && age > 3*time.Duration(gaps[(len(gaps)-1)/2])*time.Microsecond
+	return 3 * time.Duration(gaps[(len(gaps)-1)/2]) * time.Microsecond
 }
 
 // keepHeedingRestores retires the cluster once a restore has replaced it. The backup goes on, and so keeps what the cluster has taken meanwhile.

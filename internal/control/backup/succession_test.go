@@ -16,10 +16,9 @@ import (
 func TestOnlyABackupThatHasPlainlyStoppedIsToldToRetireItsCluster(t *testing.T) {
 	const minute = 60_000_000
 	cuts := []archive.Cut{{Time: minute}, {Time: 2 * minute}}
-	require.True(t, isOverdue(cuts, time.Hour))
-	require.False(t, isOverdue(cuts, 2*time.Minute), "it makes cuts seldom")
-	require.False(t, isOverdue(cuts[:1], time.Hour), "nothing shows how often it does")
-	require.True(t, isOverdue(append(cuts, archive.Cut{Time: 30 * minute}), 4*time.Minute), "one stall is not its interval")
+	require.Equal(t, 3*time.Minute, overdueAfter(cuts))
+	require.Greater(t, overdueAfter(cuts[:1]), 24*time.Hour, "nothing shows how often it makes cuts")
+	require.Equal(t, 3*time.Minute, overdueAfter(append(cuts, archive.Cut{Time: 30 * minute})), "one stall is not its interval")
 }
 
 func TestNoWordIsLeftForABackupThatMakesACutDuringTheRestore(t *testing.T) {
