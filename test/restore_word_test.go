@@ -54,3 +54,19 @@ func TestARestoreGoesOnOnlyAsWhatItWasBegunAs(t *testing.T) {
 	marks, _ := filepath.Glob(filepath.Join(archive, "*", "rehearsal"))
 	require.Empty(t, marks, "no rehearsal has been opened")
 }
+
+func TestTheBackupOfARehearsalDoesNotReplaceTheLiveCluster(t *testing.T) {
+	effort.SkipUnlessThorough(t)
+	config := devcluster.Config{Nodes: 1, Shards: 1, Window: shortWindow}
+	live, archive := start(t, config), t.TempDir()
+	live.collect(live.Node("n1"), parcel)
+	begin(t, nil, "backup", "--to", archive, live.addr()).succeeds()
+	rehearsal, next := live.another(config), live.another(config)
+	begin(t, replacing, "restore", "--from", archive, "--rehearsal", rehearsal.addr()).succeeds()
+	begin(t, nil, "backup", "--to", archive, rehearsal.addr()).succeeds()
+	id := rehearsal.whereabouts().Cluster
+	rehearsal.Node("n1").Kill()
+
+	begin(t, replacing, "restore", "--from", archive, next.addr()).fails("the old cluster still runs")
+	begin(t, replacing, "restore", "--from", archive, "--cluster", id, next.addr()).fails("the old cluster still runs")
+}

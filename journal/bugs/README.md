@@ -695,6 +695,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [restore-ignores-a-successors-revocations](restore-ignores-a-successors-revocations.md)
 - [restore-keeps-outcomes-less-long](restore-keeps-outcomes-less-long.md)
 - [restore-leaves-no-word](restore-leaves-no-word.md)
+- [restore-misses-a-running-predecessor](restore-misses-a-running-predecessor.md)
 - [restore-misses-a-running-successor](restore-misses-a-running-successor.md)
 - [restore-misses-old-cluster-without-tls](restore-misses-old-cluster-without-tls.md)
 - [restore-returns-before-ready](restore-returns-before-ready.md)

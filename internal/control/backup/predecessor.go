@@ -34,8 +34,8 @@ func (r *restorer) checkOldIsGone(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(256)
 	addrs := slices.Clone(r.plan.Addrs)
-	for _, successor := range r.successors {
-		addrs = append(addrs, successor.Addrs...)
+	for _, m := range slices.Concat(r.successors, r.predecessors) {
+		addrs = append(addrs, m.Addrs...)
 	}
 	slices.Sort(addrs)
 	for _, addr := range slices.Compact(addrs) {

@@ -46,6 +46,12 @@ func seriesOf(ctx context.Context, from bucket.Bucket, key *archive.Key, cluster
 		if cluster != "" && id != "" && cluster != id && cluster != s.Cluster {
 			continue
 		}
+		if rehearsal, _ := archive.IsRehearsal(ctx, from, id); rehearsal {
+			say(fmt.Sprintf("%v is the backup of a rehearsal, and is used only if --cluster names it", s))
+			if cluster == "" {
+				continue
+			}
+		}
 		cuts, err := s.Cuts(ctx)
 		if err != nil {
 			return nil, err

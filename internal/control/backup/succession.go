@@ -32,8 +32,9 @@ func (r *restorer) noteReplaced(ctx context.Context) {
 		return
 	}
 	r.leaveWord(ctx, r.origin.Cluster, r.plan.Addrs, r.lastCut, r.cutAge)
-	for _, m := range r.successors {
-		if isLatest := !slices.ContainsFunc(r.successors, func(other *archive.Manifest) bool { return other.Cluster == m.Cluster && other.Cut > m.Cut }); isLatest {
+	others := slices.Concat(r.successors, r.predecessors)
+	for _, m := range others {
+		if isLatest := !slices.ContainsFunc(others, func(other *archive.Manifest) bool { return other.Cluster == m.Cluster && other.Cut > m.Cut }); isLatest {
 			r.leaveWord(ctx, m.Cluster, m.Addrs, m.Cut, 0)
 		}
 	}
