@@ -181,6 +181,7 @@ func (c *conn) upgrade(token string, dial *session.Dial) error {
 			return fmt.Errorf("the node speaks %q, not %s", got, api.StreamProtocol)
 		}
 		dial.Cluster, dial.Lineage = response.Header.Get(api.ClusterHeader), response.Header.Get(api.LineageHeader)
+		dial.Source = response.Header.Get(api.SourceHeader)
 		dial.Listed, dial.Unrelated = response.Header.Get(api.ListedHeader) != "", response.Header.Get(api.UnrelatedHeader) != ""
 		if reader.Buffered() > 0 {
 			c.early, _ = reader.Peek(reader.Buffered())

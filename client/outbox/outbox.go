@@ -82,7 +82,8 @@ func Open(config Config) (*Outbox, error) {
 	if err != nil {
 		return nil, fmt.Errorf("outbox: opening %s: %w", config.Path, err)
 	}
-	if named := config.Client.Cluster; named == "" || slices.Contains(strings.Split(file.queue.cluster, "+"), named) {
+	visited, _, _ := strings.Cut(file.queue.cluster, "/")
+	if named := config.Client.Cluster; named == "" || slices.Contains(strings.Split(visited, "+"), named) {
 		config.Client.Cluster = file.queue.cluster
 	}
 	writes, err := file.unsettled()

@@ -10,9 +10,10 @@ import (
 	"github.com/parcelwise/waybill/api"
 )
 
-var clusterText = regexp.MustCompile(`^[\w-]{1,64}(\+[\w-]{1,64})?$`)
+var clusterText = regexp.MustCompile(`^[\w-]{1,64}(\+[\w-]{1,64})?(/[\w-]{1,64})?$`)
 
 // NamesCluster reports whether text is a cluster's id, or the ids of a cluster and of a restore of it with a plus sign between them.
+// If the first was itself restored, a slash and the id of the one that was backed up may follow.
 func NamesCluster(text string) bool { return clusterText.MatchString(text) }
 
 // Cluster returns a text that NamesCluster takes, or "".
@@ -24,12 +25,16 @@ func (s *Session) Cluster() string {
 	if !NamesCluster(text) { // A gateway may tell any name.
 		return ""
 	}
+	if whole := text + "/" + s.cluster.source; NamesCluster(whole) {
+		return whole
+	}
 	return text
 }
 
 // keepTo starts a session as if the cluster that text names had just answered. Nodes are asked whether they have
 // replaced the first of two, since a second restore of one backup may not know of the other.
 func (s *Session) keepTo(text string) {
+	text, s.cluster.source, _ = strings.Cut(text, "/")
 	if first, restored, _ := strings.Cut(text, "+"); first != "" {
 		s.cluster.take(first)
 		s.cluster.take(cmp.Or(restored, first))
@@ -61,7 +66,9 @@ func (s *Session) recognize(d *Dial) bool {
 	default:
 		return false
 	}
-	m.take(d.Cluster)
+	if m.take(d.Cluster); m.id == m.first {
+		m.source = cmp.Or(m.source, d.Source)
+	}
 	return true
 }
 

@@ -77,6 +77,7 @@ var ruleCases = []testCase{
 	{"restored-stranger", time.Minute, restoredStranger},
 	{"outbox-remembers-its-cluster", time.Minute, outboxRemembersItsCluster},
 	{"outbox-finds-a-smaller-restore", time.Minute, outboxFindsASmallerRestore},
+	{"outbox-finds-a-second-restore", time.Minute, outboxFindsASecondRestore},
 	{"restored-cluster-loses-an-address", time.Minute, restoredClusterLosesAnAddress},
 	{"garbled-on-the-way", time.Hour, garbledOnTheWay},
 	{"outbox-restored-invalid", time.Hour, outboxRestoredInvalid},
@@ -131,13 +132,14 @@ var nodesOf = map[string]int{"outbox-dead-shard": 5, "calls-to-a-dead-shard": 5,
 // needNewNodes has the cases that nodes of 1.3.0 can't pass.
 var needNewNodes = []string{
 	"stranger-at-a-nodes-address", "old-machines", "unrelated-cluster", "named-cluster", "rehearsed-cluster", "restored-stranger", "outbox-remembers-its-cluster",
-	"outbox-finds-a-smaller-restore",
+	"outbox-finds-a-smaller-restore", "outbox-finds-a-second-restore", "outboxes-share-a-client",
 }
 
 func runCases(t *testing.T, language, driver string) {
 	all := slices.Concat(cases, ruleCases, claimCases, scopeCases, staleCases, listCases, partCases)
 	if language != "go" { // Its asynchronous writes go on the stream. It has tests of its own for those, and for records, ids and going home.
 		all = slices.Concat(all, asyncCases, recordCases, homeCases, consumerCases, reissueCases, strangerCases, wayCases)
+		all = append(all, testCase{"outboxes-share-a-client", time.Minute, outboxesShareAClient}) // Each of Go's has its own.
 	}
 	if language == "typescript" { // Node can't reset a connection with TLS, as Java and Python do.
 		all = append(all, testCase{"unnamed-answers-free-ports", time.Hour, unnamedAnswersFreePorts})

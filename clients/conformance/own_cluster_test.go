@@ -19,6 +19,9 @@ import (
 // giveAllAddressesTo breaks the device's connections, and counts the requests that then reach the node.
 func (r *rig) giveAllAddressesTo(node *devcluster.Node) *atomic.Int64 {
 	proxy, requests := proxyTo(r.t, node), new(atomic.Int64)
+	if slices.Contains(r.cluster.Nodes(), node) {
+		proxy.Transport = r.network.web.Transport
+	}
 	given, cancel := context.WithCancel(r.t.Context())
 	var serving sync.RWMutex
 	r.network.change(func() {
@@ -200,4 +203,79 @@ func outboxFindsASmallerRestore(t *testing.T, r *rig) {
 		requireApplied(t, join(), collected(3+i)...)
 	}
 	r.requireStored(parcel, "scanned", "scanned")
+}
+
+// outboxFindsASecondRestore first uses a file on a restore. It must follow another restore of the same cluster, but neither that cluster nor a rehearsal.
+func outboxFindsASecondRestore(t *testing.T, r *rig) {
+	settings, _ := withOutbox(t)
+	var d *driver
+	put := func() (join func() reply) {
+		if d != nil {
+			d.do("close", object{})
+			d.kill()
+		}
+		d = r.start(settings)
+		number := d.put(parcel, "scanned")
+		return func() reply { return d.wait(number) }
+	}
+	first, second, rehearsal := startOtherCluster(t), startOtherCluster(t), startOtherCluster(t)
+	r.restoreInto(first)
+	r.restoreInto(second)
+	r.restoreInto(rehearsal, "--rehearsal")
+	r.giveAllAddressesTo(first)
+	requireApplied(t, put()(), collected(1)...)
+
+	for i, wrong := range []*devcluster.Node{rehearsal, r.cluster.Nodes()[0]} {
+		requests := r.giveAllAddressesTo(wrong)
+		join := put()
+		require.Eventually(t, func() bool { return requests.Load() >= 9 }, patience/2, 10*time.Millisecond)
+		r.giveAllAddressesTo(first)
+		requireApplied(t, join(), collected(2+i)...)
+	}
+
+	r.giveAllAddressesTo(second)
+	requireApplied(t, put()(), collected(1)...)
+}
+
+// outboxesShareAClient opens a second file on an outbox's client. Neither a stranger's nor one from before a restore may take the first away from its cluster.
+func outboxesShareAClient(t *testing.T, r *rig) {
+	use := func(settings object) {
+		d := r.start(settings)
+		d.wait(d.put("other", "scanned"))
+		d.do("close", object{})
+		d.kill()
+	}
+	first, _ := withOutbox(t)
+	idle, idlePath := withOutbox(t)
+	strange, strangePath := withOutbox(t)
+	use(first)
+	use(idle)
+	restored := startOtherCluster(t)
+	r.restoreInto(restored)
+	r.giveAllAddressesTo(startOtherCluster(t))
+	use(strange)
+	r.giveAllAddressesTo(restored)
+	use(first)
+
+	first["second_outbox"] = strangePath
+	refused, opened := r.tryStart(first)
+	require.Contains(t, opened.Error, "give each its own client")
+	refused.kill()
+
+	// One address leads to the cluster that was backed up.
+	old, present := proxyTo(t, r.cluster.Nodes()[0]), proxyTo(t, restored)
+	old.Transport = r.network.web.Transport
+	r.network.change(func() {
+		r.network.meddle = func(w http.ResponseWriter, request *http.Request) bool {
+			if "https://"+request.Host == r.network.urls()[0] {
+				old.ServeHTTP(w, request)
+			} else {
+				present.ServeHTTP(w, request)
+			}
+			return true
+		}
+	})
+	first["second_outbox"] = idlePath
+	d := r.start(first)
+	requireApplied(t, d.wait(d.put("other", "scanned")), collected(4)...)
 }

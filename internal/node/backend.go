@@ -162,6 +162,14 @@ func (n *Node) IsUnrelatedTo(lineage string) bool {
 	return err == nil && n.Cluster() != "" && n.catalog.Map().IsUnrelatedTo(name)
 }
 
+// Source returns the id of the cluster whose place this one has taken by a restore, or "".
+func (n *Node) Source() string {
+	if n.Cluster() == "" {
+		return ""
+	}
+	return n.catalog.Map().Source()
+}
+
 // Lacks reports whether a lineage is this cluster's, with a recovery that the node does not have and that may be real.
 func (n *Node) Lacks(lineage string) bool {
 	name, err := cluster.ParseLineageName([]byte(lineage))

@@ -148,6 +148,9 @@ public final class Driver {
         if (settings.has("outbox")) {
             outbox = new Outbox(new JdbcStorage(settings.getString("outbox")), client);
         }
+        if (settings.has("second_outbox")) {
+            new Outbox(new JdbcStorage(settings.getString("second_outbox")), client);
+        }
     }
 
     private static SSLSocketFactory trusting(String authority) throws Exception {

@@ -27,10 +27,13 @@ const recordsOf = (list = []) => list.map(({ key, ops }) => ({ key, ops: ops.map
 const othersOf = (command) => ({ followUps: recordsOf(command.then), parts: recordsOf(command.with) });
 
 const verbs = {
-  open({ name, nodes, ca, token, token_file, cluster, timeout_ms, outbox: path }) {
+  open({ name, nodes, ca, token, token_file, cluster, timeout_ms, outbox: path, second_outbox }) {
     const renewToken = () => readFile(token_file, "utf8");
     client = new waybill.Client({ name, nodes, tls: ca ? { ca: readFileSync(ca) } : undefined, token, renewToken, cluster });
     outbox = path === undefined ? path : new Outbox(path, client);
+    if (second_outbox) {
+      new Outbox(second_outbox, client);
+    }
     timeout = timeout_ms;
   },
   write: ({ key, ops, ...rest }) => client.write(key, ops.map(opOf), { ...inTime(rest), ...othersOf(rest) }),

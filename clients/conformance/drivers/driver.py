@@ -161,6 +161,7 @@ try:
         cluster=settings.get("cluster", ""),
     )
     outbox = waybill.Outbox(settings["outbox"], client) if "outbox" in settings else None
+    second_outbox = waybill.Outbox(settings["second_outbox"], client) if "second_outbox" in settings else None
 except Exception as error:
     print(json.dumps({"error": repr(error)}), flush=True)
     sys.exit()

@@ -2,6 +2,7 @@
 
 Both are an id. Once the client has followed a restore, an outbox keeps the first cluster's id too, and a plus sign between them.
 Nodes are asked whether they have replaced the first, since a second restore of one backup may not know of the other.
+If the first was itself restored, a slash and the id of its source come last, for the same reason.
 """
 
 import base64
@@ -14,9 +15,14 @@ def is_id(cluster: str) -> bool:
     return re.fullmatch(r"[A-Za-z0-9_-]{1,64}", cluster) is not None
 
 
-def text_of(first: str, present: str) -> str:
+def text_of(first: str, present: str, source: str) -> str:
     """It leaves out a name that is no id, as a gateway might tell one that would damage a file."""
-    return "+".join(dict.fromkeys(filter(is_id, (first, present))))
+    text = "+".join(dict.fromkeys(filter(is_id, (first, present))))
+    return f"{text}/{source}" if text and is_id(source) else text
+
+
+def ids_of(text: str) -> list[str]:
+    return re.split("[+/]", text)
 
 
 def lineage_of(cluster: str) -> str:

@@ -79,20 +79,32 @@ class Link:
         self._told, self._first = cluster, ""
         # The client was told its cluster or remembers it, and that has not answered yet.
         self._is_unheard = False
-        self.recall(cluster)
+        # The cluster that the first was restored from, and whether an outbox has been opened on this client.
+        self._source, self._has_outbox = "", False
+        self._keep_to(cluster)
 
     def recall(self, remembered: str) -> None:
-        """Keeps to the cluster that an outbox's file remembers, unless the program has named another."""
+        """Keeps to the cluster that an outbox's file remembers, unless the program has named another, or an earlier outbox knows a later one."""
         with self._lock:
-            if remembered and self._told in ("", *(ids := remembered.split("+"))):
-                self._first = ids[0]
-                if self._cluster != ids[-1]:
-                    self._cluster, self._lineage, self._is_new = ids[-1], clusters.lineage_of(ids[0]), False
-                    self._is_unheard = True
+            if remembered and self._told in ("", *remembered.partition("/")[0].split("+")):
+                if not self._has_outbox or self._cluster in ("", *clusters.ids_of(remembered)):
+                    self._keep_to(remembered)
+                elif set(clusters.ids_of(remembered)).isdisjoint(clusters.ids_of(self.to_remember())):
+                    raise ValueError(f"this outbox is for cluster {remembered}, and another on its client for {self._cluster}: give each its own client")
+            self._has_outbox = True
+
+    def _keep_to(self, text: str) -> None:
+        visited, _, source = text.partition("/")
+        ids, self._source = visited.split("+"), source or self._source
+        if self._cluster != ids[-1]:
+            self._cluster, self._lineage, self._is_new = ids[-1], clusters.lineage_of(ids[0]), False
+            self._first, self._source, self._is_unheard = ids[0], source, True
+        elif len(ids) > 1 or not self._first:
+            self._first = ids[0]
 
     def to_remember(self) -> str:
         with self._lock:
-            return clusters.text_of(self._first, self._cluster)
+            return clusters.text_of(self._first, self._cluster, self._source)
 
     def exchange(
         self, visit: int, path: str, token: str, data: bytes, deadline: float, wait: float, own: list[socket.socket] | None = None, meant: str = ""
@@ -164,7 +176,7 @@ class Link:
         finally:
             self._give_back(visit, sock, reusable, own)
 
-    def hear(self, visit: int, cluster: str, unrelated: bool, token: str) -> None:
+    def hear(self, visit: int, cluster: str, unrelated: bool, source: str, token: str) -> None:
         """Another cluster becomes ours, as after a restore, only if it is related, has most addresses, and a round of all finds ours at none."""
         self._begin(self._survey, self.visit, token, self._compass.is_due)
         if re.fullmatch(r"[!-~]+", cluster):
@@ -179,6 +191,8 @@ class Link:
                     self._first = self._first or self._cluster
                     self._is_unheard = False
                     self._cluster, self._named, self._outvoted_at = cluster, [""] * count, {}
+                    if self._first in ("", cluster):
+                        self._source = self._source or source
 
     def leave(self, visit: int) -> bool:
         """Goes on to another address, or returns False if only an old connection has broken."""

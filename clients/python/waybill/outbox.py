@@ -45,7 +45,11 @@ class Outbox:
         self._queue = Queue(os.fspath(path))
         # Guards the queue.
         self._changed, self._putting = Monitor(), _Putting()
-        self._keeper = Keeper(client._name, client._parts().transport, self._queue, self._changed, max_writes)
+        try:
+            self._keeper = Keeper(client._name, client._parts().transport, self._queue, self._changed, max_writes)
+        except ValueError:
+            self._queue.close()
+            raise
 
     @property
     def trouble(self) -> Exception | None:

@@ -249,7 +249,8 @@ class Transport:
         try:
             response = Response(head.status, json.loads(body), shard, hangs_up, window or 0, data or path.partition("?")[2].encode())
             if response.is_from_node(path):
-                self._link.hear(visit, head.getheader("Waybill-Cluster", ""), bool(head.getheader("Waybill-Unrelated")), token)
+                unrelated, source = bool(head.getheader("Waybill-Unrelated")), head.getheader("Waybill-Source", "")
+                self._link.hear(visit, head.getheader("Waybill-Cluster", ""), unrelated, source, token)
                 if isinstance(shards := response.body.get("shards"), int) and shards > 0:
                     self.shards, self._shards_told = shards, True
                 if response.crowded and not self._crowded:

@@ -2,13 +2,19 @@
 //
 // Both are an id. Once the client has followed a restore, an outbox keeps the first cluster's id too, and a plus sign between them.
 // Nodes are asked whether they have replaced the first, since a second restore of one backup may not know of the other.
+// If the first was itself restored, a slash and the id of its source come last, for the same reason.
 
 import { hashOf } from "./machine/hash.js";
 
 export const isID = (cluster: string): boolean => /^[\w-]{1,64}$/.test(cluster);
 
 /** It leaves out a name that is no id, as a gateway might tell one that would damage a file. */
-export const textOf = (first: string, present: string): string => [...new Set([first, present])].filter(isID).join("+");
+export function textOf(first: string, present: string, source: string): string {
+  const text = [...new Set([first, present])].filter(isID).join("+");
+  return text && isID(source) ? `${text}/${source}` : text;
+}
+
+export const idsOf = (text: string): string[] => text.split(/[+/]/);
 
 /** The lineage of a cluster before any recovery. */
 export function lineageOf(cluster: string): string {

@@ -66,6 +66,9 @@ export class Link {
   // The cluster that the program has named, and the first that the client has left for a restored one.
   readonly #told: string;
   #first = "";
+  /** The cluster that the first was restored from. */
+  #source = "";
+  #hasOutbox = false;
   /** The client was told its cluster or remembers it, and that has not answered yet. */
   #isUnheard = false;
 
@@ -91,23 +94,36 @@ export class Link {
       this.#canvass = new Canvass(nodes.length, (...question) => this.#askCluster(...question));
     }
     this.#told = cluster;
-    this.recall(cluster);
+    this.#keepTo(cluster);
   }
 
-  /** Keeps to the cluster that an outbox's file remembers, unless the program has named another. */
+  /** Keeps to the cluster that an outbox's file remembers, unless the program has named another, or an earlier outbox knows a later one. */
   recall(remembered: string): void {
-    const ids = remembered.split("+");
-    if (remembered && ["", ...ids].includes(this.#told)) {
-      this.#first = ids[0];
-      if (this.#cluster !== ids.at(-1)) {
-        [this.#cluster, this.#lineage, this.#canvass] = [ids.at(-1)!, clusters.lineageOf(ids[0]), undefined];
-        this.#isUnheard = true;
+    const ids = clusters.idsOf(remembered);
+    if (remembered && ["", ...remembered.split("/")[0].split("+")].includes(this.#told)) {
+      if (!this.#hasOutbox || ["", ...ids].includes(this.#cluster)) {
+        this.#keepTo(remembered);
+      } else if (!clusters.idsOf(this.toRemember()).some((id) => ids.includes(id))) {
+        throw new TypeError(`this outbox is for cluster ${remembered}, and another on its client for ${this.#cluster}: give each its own client`);
       }
+    }
+    this.#hasOutbox = true;
+  }
+
+  #keepTo(text: string): void {
+    const [visited, source = ""] = text.split("/");
+    const ids = visited.split("+");
+    this.#source = source || this.#source;
+    if (this.#cluster !== ids.at(-1)) {
+      [this.#cluster, this.#lineage, this.#canvass] = [ids.at(-1)!, clusters.lineageOf(ids[0]), undefined];
+      [this.#first, this.#source, this.#isUnheard] = [ids[0], source, true];
+    } else if (ids.length > 1 || !this.#first) {
+      this.#first = ids[0];
     }
   }
 
   toRemember(): string {
-    return clusters.textOf(this.#first, this.#cluster);
+    return clusters.textOf(this.#first, this.#cluster, this.#source);
   }
 
   /** Sends a request, which the node may hold for `wait` milliseconds, and reads its answer. A probe has a way of its own. */
@@ -231,7 +247,7 @@ export class Link {
   }
 
   /** Another cluster becomes ours, as after a restore, only if it has most addresses and a round of all finds ours at none. An unrelated one never does. */
-  hear(visit: number, cluster: string, unrelated: boolean, token: string): void {
+  hear(visit: number, cluster: string, unrelated: boolean, source: string, token: string): void {
     if (!this.#surveying && this.#compass.isDue()) {
       void this.#survey(this.visit, token);
     }
@@ -249,6 +265,9 @@ export class Link {
         this.#isUnheard = false;
         this.#named.fill("");
         this.#outvotedAt.length = 0;
+        if (["", cluster].includes(this.#first)) {
+          this.#source ||= source;
+        }
       }
     }
   }

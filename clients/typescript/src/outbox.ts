@@ -41,7 +41,12 @@ export class Outbox {
     const { name, transport } = partsOf(client);
     this.#client = client;
     this.#queue = new Queue(path, maxWrites);
-    this.#filing = new Filing(name, transport, this.#queue, (settled) => this.#tell(settled));
+    try {
+      this.#filing = new Filing(name, transport, this.#queue, (settled) => this.#tell(settled));
+    } catch (error) {
+      this.#queue.close();
+      throw error;
+    }
   }
 
   /** Why writes are not going out, if they are not. Being offline counts only after 30 s. */

@@ -349,7 +349,8 @@ export class Transport {
         checksum: body.includes("INVALID") ? checksumOf(path, data) : undefined,
       };
       if (isFromNode(path, response)) {
-        this.#link.hear(visit, String(head.headers["waybill-cluster"] ?? ""), "waybill-unrelated" in head.headers, token);
+        const [cluster, source] = ["waybill-cluster", "waybill-source"].map((name) => String(head.headers[name] ?? ""));
+        this.#link.hear(visit, cluster, "waybill-unrelated" in head.headers, source, token);
         if (Number.isInteger(response.body.shards) && response.body.shards > 0) {
           [this.shards, this.#shardsTold] = [BigInt(response.body.shards), true];
         }

@@ -26,6 +26,14 @@ func (m *Map) Replaced() Predecessors {
 	}
 }
 
+// Source returns the cluster whose backup has filled this one, or "". A rehearsal has none, as it has taken nobody's place.
+func (m *Map) Source() string {
+	if m.Restore == nil || m.Restoring() || slices.Contains(m.Predecessors.Clusters, m.ID) {
+		return ""
+	}
+	return m.Restore.Source
+}
+
 // With returns the list with one more cluster.
 func (p Predecessors) With(id string) Predecessors {
 	if !slices.Contains(p.Clusters, id) {

@@ -29,10 +29,22 @@ func (s *Server) isStranger(r *http.Request) bool {
 		return false
 	}
 	// A lineage with a recovery leaves a restored cluster in doubt, as it may be that of another restore of the same backup.
-	// A client that has followed such a restore still knows the cluster that was backed up.
+	// A client that has followed such a restore, or has begun on one, still knows the cluster that was backed up.
 	isUnrelated := func(id string) bool { return id == "" || s.unrelated(cluster.FirstLineage(id).String()) }
-	first, restored, _ := strings.Cut(r.Header.Get(api.KnownHeader), "+")
+	known, source, _ := strings.Cut(r.Header.Get(api.KnownHeader), "/")
+	if !isUnrelated(source) && source != s.backend.Cluster() { // The source itself was never this client's cluster.
+		return false
+	}
+	first, restored, _ := strings.Cut(known, "+")
 	return s.unrelated(r.Header.Get(api.LineageHeader)) || first != "" && isUnrelated(first) && isUnrelated(restored)
+}
+
+// sourceFor returns what a request's client lacks to follow another restore of this cluster's backup, or "".
+func (s *Server) sourceFor(r *http.Request, own string) string {
+	if known := r.Header.Get(api.KnownHeader); s.source == nil || known != "" && known != own {
+		return ""
+	}
+	return s.source()
 }
 
 // listsAddresses reports whether a request gives its client's addresses, and each of them is that of a node in the map.

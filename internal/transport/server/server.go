@@ -61,6 +61,8 @@ type Config struct {
 	Lacks func(lineage string) bool
 	// IsUnrelatedTo, if set, reports whether a lineage is that of another cluster, which this one has not replaced by a restore.
 	IsUnrelatedTo func(lineage string) bool
+	// Source, if set, returns the id of the cluster whose place this one has taken by a restore, or "".
+	Source func() string
 	// News, if set, returns the changes of owner for the streams that ask for them: see news.go.
 	News func() *route.News
 	// Room, if set, says how much work may be open, where that is less than CallMemory allows: see quota.go.
@@ -99,6 +101,7 @@ type Server struct {
 	lineage    func() string
 	lacks      func(lineage string) bool
 	unrelated  func(lineage string) bool
+	source     func() string
 	news       func() *route.News
 	changes    Changes
 	list       List
@@ -149,6 +152,7 @@ func New(config Config) *Server {
 		lineage:        config.Lineage,
 		lacks:          config.Lacks,
 		unrelated:      config.IsUnrelatedTo,
+		source:         config.Source,
 		news:           config.News,
 		changes:        config.Changes,
 		list:           config.List,

@@ -57,6 +57,9 @@ func (s *Server) serveUpgrade(w http.ResponseWriter, r *http.Request) {
 	if s.isStranger(r) {
 		headers += api.UnrelatedHeader + ": true\r\n"
 	}
+	if source := s.sourceFor(r, cluster); source != "" {
+		headers += api.SourceHeader + ": " + source + "\r\n"
+	}
 	if s.listsAddresses(r) {
 		headers += api.ListedHeader + ": true\r\n"
 	}

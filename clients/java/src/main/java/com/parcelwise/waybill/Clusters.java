@@ -1,6 +1,8 @@
 package com.parcelwise.waybill;
 
 import com.parcelwise.waybill.internal.KeyHash;
+import java.util.Arrays;
+import java.util.List;
 import java.util.regex.Pattern;
 
 /**
@@ -8,6 +10,7 @@ import java.util.regex.Pattern;
  *
  * <p>Both are an id. Once the client has followed a restore, an outbox keeps the first cluster's id too, and a plus sign between them.
  * Nodes are asked whether they have replaced the first, since a second restore of one backup may not know of the other.
+ * If the first was itself restored, a slash and the id of its source come last, for the same reason.
  */
 final class Clusters {
     private static final Pattern ID = Pattern.compile("[A-Za-z0-9_-]{1,64}");
@@ -19,12 +22,16 @@ final class Clusters {
     }
 
     /** It leaves out a name that is no id, as a gateway might tell one that would damage a file. */
-    static String textOf(String first, String present) {
+    static String textOf(String first, String present, String source) {
         String text = isId(first) ? first : "";
-        if (!isId(present) || present.equals(text)) {
-            return text;
+        if (isId(present) && !present.equals(text)) {
+            text = text.isEmpty() ? present : text + "+" + present;
         }
-        return text.isEmpty() ? present : text + "+" + present;
+        return text.isEmpty() || !isId(source) ? text : text + "/" + source;
+    }
+
+    static List<String> idsOf(String text) {
+        return Arrays.asList(text.split("[+/]"));
     }
 
     /** The lineage of a cluster before any recovery, which is a digest in base 64. */

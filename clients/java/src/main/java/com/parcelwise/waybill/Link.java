@@ -60,6 +60,9 @@ final class Link {
     /** The cluster that the program has named, and the first that the client has left for a restored one. */
     private final String wanted;
     private String first = "";
+    /** The cluster that the first was restored from. */
+    private String source = "";
+    private boolean hasOutbox;
     /** The client was told its cluster or remembers it, and that has not answered yet. */
     private boolean isUnheard;
 
@@ -93,26 +96,41 @@ final class Link {
         }
         canvass = this.tls == null && nodes.size() > 1 ? new Canvass(nodes, monitor) : null;
         this.wanted = wanted;
-        recall(wanted);
+        keepTo(wanted);
     }
 
-    /** Keeps to the cluster that an outbox's file remembers, unless the program has named another. */
+    /** Keeps to the cluster that an outbox's file remembers, unless the program has named another, or an earlier outbox knows a later one. */
     synchronized void recall(String remembered) {
-        List<String> ids = Arrays.asList(remembered.split("\\+"));
-        if (remembered.isEmpty() || !wanted.isEmpty() && !ids.contains(wanted)) {
-            return;
+        List<String> ids = Clusters.idsOf(remembered);
+        if (!remembered.isEmpty() && (wanted.isEmpty() || Clusters.idsOf(remembered.split("/")[0]).contains(wanted))) {
+            if (!hasOutbox || cluster.isEmpty() || ids.contains(cluster)) {
+                keepTo(remembered);
+            } else if (Collections.disjoint(ids, Clusters.idsOf(toRemember()))) {
+                throw new IllegalArgumentException(
+                        "this outbox is for cluster " + remembered + ", and another on its client for " + cluster + ": give each its own client");
+            }
         }
-        first = ids.get(0);
+        hasOutbox = true;
+    }
+
+    private void keepTo(String text) {
+        String[] halves = (text + "/").split("/", -1);
+        List<String> ids = Clusters.idsOf(halves[0]);
+        source = halves[1].isEmpty() ? source : halves[1];
         if (!cluster.equals(ids.get(ids.size() - 1))) {
+            first = ids.get(0);
+            source = halves[1];
             lineage.set(Clusters.lineageOf(first));
             cluster = ids.get(ids.size() - 1);
             canvass = null;
             isUnheard = true;
+        } else if (ids.size() > 1 || first.isEmpty()) {
+            first = ids.get(0);
         }
     }
 
     synchronized String toRemember() {
-        return Clusters.textOf(first, cluster);
+        return Clusters.textOf(first, cluster, source);
     }
 
     /** Sends a request, which the node may hold for {@code wait}, and reads its answer. */
@@ -182,7 +200,7 @@ final class Link {
     }
 
     /** Another cluster becomes ours, as after a restore, only if it has most addresses and a round of all finds ours at none. An unrelated one never does. */
-    synchronized void hear(long visit, String told, boolean unrelated, String token) {
+    synchronized void hear(long visit, String told, boolean unrelated, String toldSource, String token) {
         if (!surveying && compass.isDue()) {
             long from = this.visit;
             Task.THREADS.execute(() -> survey(from, token));
@@ -206,6 +224,9 @@ final class Link {
                 isUnheard = false;
                 Arrays.fill(named, null);
                 outvotedAt.clear();
+                if (source.isEmpty() && toldSource != null && (first.isEmpty() || first.equals(told))) {
+                    source = toldSource;
+                }
             }
         }
     }

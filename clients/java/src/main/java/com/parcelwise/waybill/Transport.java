@@ -289,7 +289,8 @@ final class Transport {
         try {
             Connection.Reply reply = link.exchange(visit, path, shown, data, deadline, wait);
             Response response = Response.from(path, data, reply);
-            link.hear(visit, reply.headers.get("waybill-cluster"), reply.headers.containsKey("waybill-unrelated"), shown);
+            link.hear(visit, reply.headers.get("waybill-cluster"), reply.headers.containsKey("waybill-unrelated"),
+                    reply.headers.get("waybill-source"), shown);
             if (response.body.optInt("shards") > 0) {
                 shards = response.body.optInt("shards");
                 shardsTold = true;
