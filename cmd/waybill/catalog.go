@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"strings"
 	"time"
@@ -49,10 +50,12 @@ func newCatalogRebuildCommand() *cobra.Command {
 	// Give it when you know which catalog to keep: journal/operator-moves-catalogs.md.
 	accept := cmd.Flags().Bool("accept-loss", false, "move nodes to this working catalog even if it lacks edits of theirs")
 	_ = cmd.Flags().SetAnnotation("accept-loss", onlyTyped, nil) // It fails only for an unknown flag.
+	without := cmd.Flags().StringSlice("without", nil, "with --accept-loss, the stopped `nodes` that only the other catalog lists, and that hold no shard or are copies")
+	_ = cmd.Flags().SetAnnotation("without", onlyTyped, nil)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		rebuild := client.RebuildCatalog
 		if *accept {
-			rebuild = client.RebuildCatalogWithLoss
+			rebuild = func(ctx context.Context) error { return client.RebuildCatalogWithLoss(ctx, *without...) }
 		}
 		if err := rebuild(cmd.Context()); err != nil {
 			return err

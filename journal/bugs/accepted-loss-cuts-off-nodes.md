@@ -1,6 +1,6 @@
 # accepted-loss-cuts-off-nodes
 
-**State.** Fixed in part: the command refuses only for nodes that run. No release had it.
+**State.** Fixed. 1.4.0 refuses only for nodes that run.
 
 **Found by** [an independent test](../runs/copies-and-catalogs.md) of [the command that moves nodes between catalogs](../operator-moves-catalogs.md).
 
@@ -11,9 +11,13 @@ n1 and n2 moved to a map without n4 and n5, and stopped talking to them. In two 
 
 **Fix.** The command refuses, with or without `--accept-loss`, while a node that only the other map has still runs on another catalog. It names those nodes.
 
-**Left.** A node that is stopped does not hold the command up, because it may be a copy's, or one that the kept catalog removed long ago. `catalog decide rehearsal` on a closed catalog has no such check either, which we did not play. The manual warns of both.
+**Second fix.** A node that was stopped did not hold the command up, because it may be a copy's, or one that the kept catalog removed long ago. That was a guess. The command now refuses until the operator names each such node in `--without`.
+
+**Cost.** A script that gives up such nodes needs that flag.
+
+**Left.** `catalog decide rehearsal` on a closed catalog has no such check, which we did not play. There the operator has said that the other map is a copy's.
 If both catalogs have gained nodes, the new nodes of one must be emptied first. A drain did not finish in our one try, in which the only node that could take the shards followed the other catalog.
 
 **Not built.** The kept map could take over the nodes that it lacks, which would close all these cases. But both catalogs may have given out the same number, and a copy's nodes must not enter the real map.
 
-**Test.** `TestNoAcceptedLossCutsOffARunningNode` in `internal/control/catalog`. `test/known/accepted-loss-cuts-off-nodes` plays the stopped nodes, and is expected to fail.
+**Test.** `TestNoAcceptedLossCutsOffARunningNode` in `internal/control/catalog`. It has the stopped nodes too.

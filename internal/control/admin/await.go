@@ -246,8 +246,9 @@ func (c *Client) askedLast(ctx context.Context, names []string) []string {
 func (c *Client) RebuildCatalog(ctx context.Context) error { return c.rebuildCatalog(ctx, "") }
 
 // RebuildCatalogWithLoss is RebuildCatalog, but lets a catalog that works take in nodes whose edits it lacks.
-func (c *Client) RebuildCatalogWithLoss(ctx context.Context) error {
-	return c.rebuildCatalog(ctx, "?accept_loss=true")
+// The stopped nodes that only their map has must be named in without.
+func (c *Client) RebuildCatalogWithLoss(ctx context.Context, without ...string) error {
+	return c.rebuildCatalog(ctx, "?"+url.Values{"accept_loss": {"true"}, "without": without}.Encode())
 }
 
 func (c *Client) rebuildCatalog(ctx context.Context, query string) error {

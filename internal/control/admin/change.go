@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"net/http"
@@ -184,7 +185,7 @@ func (h *handler) suspend(r *http.Request) (any, error) {
 func (h *handler) rebuild(r *http.Request) (any, error) {
 	rebuild := h.catalog.Rebuild
 	if r.FormValue("accept_loss") == "true" {
-		rebuild = h.catalog.RebuildWithLoss
+		rebuild = func(ctx context.Context) error { return h.catalog.RebuildWithLoss(ctx, r.Form["without"]...) }
 	}
 	switch err := rebuild(r.Context()); {
 	case errors.Is(err, catalog.ErrNewAddress): // The client then asks the next node.

@@ -65,7 +65,8 @@ func (c *Catalog) OnOtherCatalogs(ctx context.Context, nodes []cluster.Node) (ot
 }
 
 // gather is Rebuild for a catalog that works. It moves the nodes of other catalogs to this one.
-func (c *Catalog) gather(ctx context.Context, acceptLoss bool) error {
+// It cuts off no node of theirs that is not named in without.
+func (c *Catalog) gather(ctx context.Context, acceptLoss bool, without ...string) error {
 	ours := c.State()
 	var mu sync.Mutex
 	var rivals []*State
@@ -84,7 +85,9 @@ func (c *Catalog) gather(ctx context.Context, acceptLoss bool) error {
 		return true, nil
 	})
 	slices.Sort(ahead)
-	switch cutOff, _ := c.OnOtherCatalogs(ctx, ours.missingNodes(rivals)); { // To stop such a node is how an operator gives it up.
+	missing := ours.missingNodes(rivals)
+	unnamed := slices.DeleteFunc(slices.Clone(missing), func(n cluster.Node) bool { return slices.Contains(without, n.Name) })
+	switch cutOff, _ := c.OnOtherCatalogs(ctx, missing); {
 	case len(unread) > 0:
 		return fmt.Errorf("the catalog works, but the other catalog's map could not be read from %s: run this command again", NamesOf(unread))
 	case len(strays) == 0 && len(away) > 0:
@@ -93,8 +96,12 @@ func (c *Catalog) gather(ctx context.Context, acceptLoss bool) error {
 		return errors.New("the catalog works, and needs no rebuilding")
 	case len(cutOff) > 0:
 		return fmt.Errorf("the catalog works, but its map lacks %s, and the shards there would be cut off. "+
-			"Run this command on the other catalog. If those nodes hold no shard, or are copies, you may stop them instead",
+			"Run this command on the other catalog. If those nodes hold no shard, or are copies, you may stop them instead, and name them in --without",
 			NamesOf(cutOff))
+	case len(unnamed) > 0 && acceptLoss:
+		// A node that is stopped may be a copy's, or one that this catalog has removed. But it may as well hold most of a shard.
+		return fmt.Errorf("the catalog works, but its map lacks %s, which the other catalog lists, and any shards there would be cut off. "+
+			"Run this command on the other catalog. If those nodes hold no shard, or are copies, give --without %[1]s as well", NamesOf(unnamed))
 	case len(rivals) > 0 && !acceptLoss:
 		return fmt.Errorf("the catalog works, but lacks edits that another catalog gave to %s. To keep that catalog, run this command there. "+
 			"To keep this one and lose those edits, give --accept-loss", strings.Join(ahead, ","))

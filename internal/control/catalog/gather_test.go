@@ -77,8 +77,15 @@ func TestNoAcceptedLossCutsOffARunningNode(t *testing.T) {
 		})
 	}
 	requireListed(n1, n3)
+	require.ErrorContains(t, n2.gather(t.Context(), true, "n3"), "its map lacks n3", "it runs")
 	n3.stop()
-	n2.gatherWithLoss(n1)
+	for _, without := range [][]string{nil, {"n1"}} {
+		eventually(t, func(c *assert.CollectT) {
+			require.ErrorContains(c, n2.gather(t.Context(), true, without...), "give --without n3")
+		})
+	}
+	require.NotEqual(t, n2.State().Charter.ID, n1.State().Charter.ID)
+	n2.gatherWithout([]string{"n3"}, n1)
 }
 
 // The node moves while the catalog that it has left makes the edit.

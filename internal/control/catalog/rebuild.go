@@ -39,9 +39,12 @@ var ErrNewAddress = errors.New("this node has a new address")
 func (c *Catalog) Rebuild(ctx context.Context) error { return c.rebuild(ctx, false) }
 
 // RebuildWithLoss is Rebuild, but lets a catalog that works take in nodes whose edits it lacks.
-func (c *Catalog) RebuildWithLoss(ctx context.Context) error { return c.rebuild(ctx, true) }
+// The stopped nodes that only their map has must be named in without.
+func (c *Catalog) RebuildWithLoss(ctx context.Context, without ...string) error {
+	return c.rebuild(ctx, true, without...)
+}
 
-func (c *Catalog) rebuild(ctx context.Context, acceptLoss bool) error {
+func (c *Catalog) rebuild(ctx context.Context, acceptLoss bool, without ...string) error {
 	c.chartering.Lock()
 	defer c.chartering.Unlock()
 	if c.Displaced() && !c.vacated.Load() {
@@ -52,7 +55,7 @@ func (c *Catalog) rebuild(ctx context.Context, acceptLoss bool) error {
 		return err
 	}
 	if c.Check(ctx) == nil {
-		return c.gather(ctx, acceptLoss)
+		return c.gather(ctx, acceptLoss, without...)
 	}
 	// A node that has just started may have been called only now, and by a node that its map lacks.
 	if o := c.callersOffer(ctx); o.State != nil {

@@ -58,10 +58,12 @@ func (n *testNode) setAsideIfGivenUp() bool {
 }
 
 // gatherWithLoss moves nodes to this one's catalog, once that works.
-func (n *testNode) gatherWithLoss(others ...*testNode) {
+func (n *testNode) gatherWithLoss(others ...*testNode) { n.gatherWithout(nil, others...) }
+
+func (n *testNode) gatherWithout(stopped []string, others ...*testNode) {
 	n.touch()
 	eventually(n.t, func(t *assert.CollectT) {
-		err := n.gather(n.t.Context(), true)
+		err := n.gather(n.t.Context(), true, stopped...)
 		for _, other := range others {
 			require.Equal(t, n.State().Charter.ID, other.State().Charter.ID, err)
 		}
