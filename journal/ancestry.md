@@ -30,6 +30,7 @@ The peer logs that beside its mark, and shows both to any later run of that disk
 | We hold no replica, and have had an unproven start since | behind | |
 | We have gone on only by the word of all voters, in shards without the peer, and those of the shared ones heed it | behind | |
 | It saw further into a run that we have, and was not skipped | behind | |
+| [No other disk on either side can have forked](bugs/old-disk-forks-from-a-fellow.md) | behind | |
 | Anything else | forked | ignores it, until an operator chooses. |
 
 A peer is heeded only once the verdict is on disk. A node that has taken part acts on one only if the peer has passed its own mark.
@@ -85,7 +86,7 @@ We had meant the code for trust to shrink. It has grown, as the guesses had no r
 ## What is left
 
 - [A copy that meets only disks which are newer than itself](bugs/copy-meets-only-new-disks.md) has no mark against them. An id for each term now shows that fork, but before format 9 only for 32 terms.
-- [An old disk passes for a fork](bugs/old-disk-forks-from-a-fellow.md) if only a node outside its shards remembers a lost run that took part.
+- [An old disk and its witness may ignore each other](bugs/old-disk-forks-from-a-fellow.md) until their other peers are back.
 
     go test ./internal/verify/sim -run 'TestSeeds$' -first 6000000000000000000 -seeds 300
     go test ./internal/verify/sim -run 'PlantedBugs/^fork-' -planted -v -timeout 0

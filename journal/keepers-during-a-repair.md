@@ -87,7 +87,7 @@ A copy begins anew when a node that it needs reboots. In a first trial with 100 
 
 ## Two faults that still need a person
 
-**All power fails, and one machine stays off.** The two histories of [statements.md](statements.md#what-must-still-wait) stand. A witness outside the cluster's disks, such as a volume's serial, was not tried.
+**All power fails, and one machine stays off.** The two histories of [statements.md](statements.md#what-must-still-wait) stand. [A volume's serial](volume-serials.md#it-cant-end-the-two-waits-that-are-left) does not tell them apart.
 
 **A machine reboots on six nodes while a zone is dark.** Take a shard on A, B and C, where C and D are dark and A has rebooted. B, E and F hold A's statement about C.
 But A, C and D are half of the nodes, and half may serve. They could have opened the link and confirmed a write, unseen by the other three, before A was put back.

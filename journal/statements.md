@@ -121,7 +121,7 @@ On three nodes, which have no keepers, that was 3 of 5,563. A profile does not s
 
 ## What is left
 
-- **A disk that is put back can pass for a fork,** if only one node remembers a run that it has lost. The two nodes then ignore each other until an operator chooses, and nothing is lost.
+- **A disk that is put back could pass for a fork,** if only one node remembered a run that it had lost. That has since been fixed.
   [That was known](bugs/old-disk-forks-from-a-fellow.md) for a node that shares no shard with the disk. Statements widen it to the absent voter, which used to show its mark before the disk went on.
   In seed 15000000004005607, n1 ran for 5 s with only n4 in reach, was put back, and went on without n4 by a statement. Of the other five, two used no statement, two name a node outside shard 0, and one was not read.
   The disk could count as behind if the accuser is one that it has spared, but that needs an argument about copies first. It has no story yet.

@@ -18,7 +18,8 @@ func newDoWithoutCommand() *cobra.Command {
 			"If their disks are sound, nothing is lost. If one is an old copy,\n" +
 			"or has undone its last writes, the acknowledged writes that only it and an absent node had are gone.\n" +
 			"It refuses a node that is up, but is ignored, is cut off or takes no part. If that one is on a wrong disk, stop it first.\n" +
-			"Without --anyway it also refuses one that remembers more of a waiting disk than that does.\n" +
+			"Without --anyway it also refuses one that remembers more of a waiting disk than that does,\n" +
+			"and any node if a waiting disk is on another volume than before, as one from a snapshot is.\n" +
 			"A node that gives no answer always takes --down, as it looks like one that is paused or cut off.\n\n" +
 			"Without --accept-loss it only says who waits.",
 		Args: someArgs("node"),

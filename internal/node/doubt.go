@@ -64,7 +64,7 @@ func (n *Node) report(c *core.Core) cluster.Report {
 	for _, id := range c.Witnesses() {
 		named := slices.ContainsFunc(report.Waits, func(w cluster.Wait) bool { return w.For == id })
 		if n.trusted != nil && !named && n.catalog.Awaits(id) && slices.Contains(n.directory.Identity.Spared, id) {
-			report.Waits = append(report.Waits, cluster.Wait{For: id, Silent: true, Member: true})
+			report.Waits = append(report.Waits, cluster.Wait{For: id, Silent: true, Member: true, OtherVolume: n.directory.Identity.OtherVolume})
 		}
 	}
 	return report

@@ -38,6 +38,8 @@ That left [a map that is over 64 edits ahead](stray-map-far-ahead.md), and [a co
 
 The rebuild has since become [an operator's step](../operator-moves-catalogs.md#forgotten-edits).
 
+**Fifth fix.** `do-without` refuses if the waiting member's disk is [on another volume than it was written to](../volume-serials.md). The two histories below still hold for a volume that is reverted in place, or that shows no serial.
+
 **Left.** The edit is lost, as `--accept-loss` says, if no node that has it is up and vouched for when the members start. No participant then knows of it. A node that brings it later looks like a copy's, and keeps its map until the catalog has passed that revision.
 
 No format can change that. In both of these histories n3 has been down since before a snapshot of n2, and in the end n2 and n3 boot, and the operator does without n1:

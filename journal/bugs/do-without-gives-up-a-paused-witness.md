@@ -16,6 +16,8 @@ and gives no report in 2 s (`admin/dowithout.go`). `--anyway` passes over both. 
 
 **Cost.** To go on without a stopped copy that has accused a node takes `--anyway`. So does a dead node behind a proxy that holds connections open.
 
+**Second fix.** The command also refuses if the waiting disk is [on another volume than it was written to](../volume-serials.md). The two histories below still hold for a volume that is reverted in place, or that shows no serial.
+
 **Left.** A node that was killed, and that the waiting nodes have not heard since they started, can't be told from one that is gone. That is the loss which `--accept-loss` accepts.
 These histories leave n2 and n3 with the same disks, no marks in memory, and a refused connection at n1's address. n3 has been down since before the snapshot in both:
 

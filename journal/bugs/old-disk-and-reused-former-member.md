@@ -19,6 +19,8 @@ That takes the place of the like rule for [terse answers](upgraded-node-waits-fo
 **Cost.** A rebooted replica one of whose peers has lost its disk waits for **any** node that is down, and not only for those of its shard. `status` names it, and `do-without` ends the wait.
 A reboot of all machines with one empty disk heals by itself, as before.
 
+**Second fix.** The two histories below differ outside the disks, if A's snapshot was made into a new volume. [That is now noticed](../volume-serials.md), and A then waits. They still hold for a volume that is reverted in place, or that shows no serial.
+
 **Left.** The old map may not lead to D at all: D joined after the snapshot, and no node that answers has heard of the move. Every disk that runs is then as after a loss of power at the snapshot that destroyed C's, which must heal.
 In both of these histories B has been down since before the snapshot, and then A, B and C start on rebooted machines:
 

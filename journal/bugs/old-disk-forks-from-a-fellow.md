@@ -1,6 +1,6 @@
 # old-disk-forks-from-a-fellow
 
-**State.** Fixed, but for the cases under "Left". Nothing is lost.
+**State.** Fixed. Nothing was lost.
 
 **Found by** the simulator's seed 3000000000000990247, at 3cd7484e.
 
@@ -28,11 +28,38 @@ A run that has yet to take part now weighs every peer's trail before it clears t
 **Fourth fix.** Seed 3005000000007803769 had no fork between running disks. A packet from a peer's destroyed disk came 13 s late, just after the peer's new disk had been cut off, and its verdict stood until the next packet.
 A disk that its node has replaced now accuses only while it goes on sending (`Accuser` in `liveness/witness.go`). Each packet is still judged by itself.
 
-**Left.** Only a node that shares no shard with the disk remembers a lost run which took part, as the fellow that heard it has forgotten that. The two still ignore each other.
+**Fifth fix.** Each fix so far had covered one way to miss the lost run. The missing rule is about the other disks: **a copy that has served leaves more behind than one disk with two runs.**
+All disks of a copy start in doubt, and replicas in doubt can't vouch for each other by statements. So a shard serves in a copy only if all its voters ran there, or if a replica went on without one.
+In the first case, any majority of the original has a second disk that has run twice. The second case can be noted when it happens. So the disk counts as behind if all of this holds (`identity/fellows.go`):
+
+- It can have gone back, and the witness lives up to its mark.
+- Neither disk has gone on without a voter's word since the last run that the other knows of. A statement counts as a word. An empty disk, `do-without` and `trust-disks` do not.
+- The witness is in contact with all the other nodes that it shares shards with.
+- So is the disk, but for further witnesses that say the same.
+- The witness has accused this disk for a second, and no other in the last ten. Nor has it gone back itself.
+
+The last point came from the first 400 fresh seeds with forks, of which four failed without it. In three, a copy's disk met the three sound disks of a shard that it was not in, after all had rebooted.
+Each took itself for the only one that was behind, and a majority that is behind waits for an operator. In the fourth the witness had just owned up itself. Nothing was lost in any.
+
+Each run notes the second point in the identity's file. The witness tells its part in one more mark at the end of the trail that it shows. That mark names no disk and no run, so 1.4.0 passes over it, and no format is needed.
+While only the absence of a third node keeps the two from deciding, the log and `status` say to bring that node back, and no longer advise at once to give a disk up.
+
+| Option | Verdict |
+|---|---|
+| A run waits until a fellow has synced its mark | Not built. It mends only the first case below, and adds a sync to every start. |
+| The two compare their logs while they ignore each other | Not built. An owner that was cut off has entries that never committed, and those look like a copy's last writes. |
+| **Both say whether any other disk can have forked** | Chosen. It covers all three cases below. |
+
+**Cost.** The first packets after a peer's start are 19 bytes longer. A replica that goes on without a voter may wait for one more sync of the identity. A write pays nothing.
+
+**What still takes an operator.** The two keep ignoring each other while a node that shares a shard with either is down, until that is back or its replicas are rebuilt. So they do if either has gone on without a voter meanwhile, or if the witness runs 1.4.0.
+A copy leaves the same marks in the first two cases: `TestCopyOfAnAbsentVoterShowsNoDiskToBeBehind` plays both.
+
+**What the first four fixes had left.** Only a node that shares no shard with the disk remembers a lost run which took part, as the fellow that heard it has forgotten that. The two ignored each other.
 A copy in which this disk and that node served, and the fellow had an empty disk, leaves the same marks.
 To close that, a run would have to wait until a fellow has synced its mark, which adds a sync to every start. That is not built.
 
-The second fix also fails if two voters of one shard remember the lost run, and the voters of the disk's other shards do not. Neither witness can second the other.
+The second fix also failed if two voters of one shard remember the lost run, and the voters of the disk's other shards do not. Neither witness can second the other.
 With the lost run they are a majority of that shard, so a copy of the three that has confirmed writes leaves the same marks.
 
 **Tried** before that. The witness lists its shards in its packets, and the disk notes which replicas have stood still since which start. If all that they share have, it owns up, and to that peer alone.
@@ -71,4 +98,4 @@ so some of those keepers met the lost run. They heed the disk only if they have 
 **Test.** `TestOldDiskOwnsUpToTheIdleRunsThatItLost` in `internal/verify/sim`, and the planted bug `fork-feared-of-a-lost-idle-run`.
 For the second fix, `TestRunThatOnlyOneFellowSawIsNoFork` and `TestCopyOfAFellowStopsNoOtherShard` there.
 For the third, `TestOldDiskOwnsUpToTheLostRunsInEveryPeersTrail` there, and for the fourth `TestReplacedDiskAccusesOnlyWhileItSends` in `internal/engine/liveness`.
-`test/known/old-disk-forks-from-a-fellow` shows what is left, and is expected to fail.
+For the fifth, `lone_old_disk_test.go` in the simulator with its two planted bugs, and seeds 15000000011012482, 15000000022001483 and 15000000022007010 in `TestSeedsThatJudgedADiskWrongly`, which has those four too.

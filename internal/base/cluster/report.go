@@ -32,6 +32,8 @@ type Report struct {
 	Accuser NodeID `json:"accuser,omitempty"`
 	// LogsDiffer means that it showed no mark, but a log of another history.
 	LogsDiffer bool `json:"logs_differ,omitempty"`
+	// Undecided means that the disk may yet turn out only to have gone back, once other nodes are in contact.
+	Undecided bool `json:"undecided,omitempty"`
 	// Searching is true until it has searched its whole store for damage, once since it started.
 	Searching bool   `json:"searching,omitempty"`
 	Member    Member `json:"member,omitempty"`

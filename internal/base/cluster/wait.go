@@ -17,9 +17,14 @@ type Wait struct {
 	Accuses bool `json:"accuses,omitempty"`
 	// Witness is a node whose mark has shown that the waiting disk is behind, or 0.
 	Witness NodeID `json:"witness,omitempty"`
+	// OtherVolume is set if the waiting disk is on another volume than it last ran on, as one that was made from a snapshot is.
+	OtherVolume bool `json:"other_volume,omitempty"`
 	// Member is set if only the node's member of the catalog waits, as statements have let its replicas go on.
 	Member bool `json:"member,omitempty"`
 }
+
+// OnOtherVolume explains Wait.OtherVolume.
+const OnOtherVolume = "A waiting node's data is on another volume than it was written to, which may have been made from a snapshot"
 
 // DescribeWaits tells an operator who is waited for, and how to end that.
 func (m *Map) DescribeWaits(waits []Wait) string {
@@ -39,6 +44,9 @@ func (m *Map) DescribeWaits(waits []Wait) string {
 		return fmt.Sprintf("%s. %s has shown that a waiting disk lacks something, so unless it is from a copy of the cluster, "+
 			"`waybill node do-without %s` is likely to lose acknowledged writes, and refuses", text, strings.Join(accusers, " and "), strings.Join(accusers, " "))
 	}
+	if slices.ContainsFunc(waits, func(w Wait) bool { return w.OtherVolume }) {
+		return fmt.Sprintf("%s. %s, so `waybill node do-without %s` may well lose acknowledged writes, and refuses without --anyway", text, OnOtherVolume, strings.Join(names, " "))
+	}
 	text += fmt.Sprintf(", or if that is gone for good or damaged too, give up any such writes with `waybill node do-without %s --accept-loss`", strings.Join(names, " "))
 	if slices.ContainsFunc(waits, func(w Wait) bool { return w.Silent }) {
 		// One node can't tell a peer that is gone from one that is ignored or cut off.
@@ -56,6 +64,13 @@ const howToChoose = "They ignore each other, and both keep their data. " +
 // DescribeFork tells an operator that the witness remembers other runs of some nodes' disks than those have made, and how to choose.
 func DescribeFork(witness, forked string) string {
 	return fmt.Sprintf("the disk of %[2]s has forked: it has served, and so has another copy of it, which %[1]s remembers. "+howToChoose, witness, forked)
+}
+
+// DescribeUndecidedFork is for a disk that may only have been put back.
+func DescribeUndecidedFork(witness, accused string) string {
+	return fmt.Sprintf("%[1]s remembers a run that the disk of %[2]s lacks, so they ignore each other. If that disk was only put back, this ends "+
+		"once both are in touch with all the other nodes that they share shards with, so bring those back first. If it does not end then, "+
+		"or one of those is lost for good: ", witness, accused) + DescribeFork(witness, accused)
 }
 
 // DescribeForkedLogs is for a fork that only the replicas' logs show. That tells against neither side.

@@ -116,6 +116,10 @@ func checkNoneWorthWaitingFor(state *catalog.State, seen *survey.Survey, absent 
 			return refuse(http.StatusConflict, "%s remembers more of a waiting node's disk than that does, so nothing was changed: it is likely to have acknowledged writes "+
 				"that no other node has. Start or resume it. Give --anyway only if it is from a copy of the cluster, or its disk is gone for good", state.NameOf(w.For))
 		}
+		if w.OtherVolume {
+			return refuse(http.StatusConflict, "nothing was changed. %s, so %s may have acknowledged writes that no other node has. Start or resume it. "+
+				"Give --anyway only if its disk is gone for good, or if that volume is a copy of the stopped node's latest data", cluster.OnOtherVolume, state.NameOf(w.For))
+		}
 	}
 	for _, w := range waits {
 		if !down && !seen.Answered(w.For) {
@@ -160,13 +164,15 @@ func describeWaits(state *catalog.State, seen *survey.Survey) string {
 
 // accusations names the nodes that ignore each other. One that holds nobody up is left out, as it may be long over.
 func accusations(state *catalog.State, seen *survey.Survey) (list []string) {
-	accused, differ := map[cluster.NodeID][]cluster.NodeID{}, map[cluster.NodeID][]cluster.NodeID{}
+	accused, differ, undecided := map[cluster.NodeID][]cluster.NodeID{}, map[cluster.NodeID][]cluster.NodeID{}, map[cluster.NodeID][]cluster.NodeID{}
 	for _, node := range state.Nodes {
 		report := seen.Reports[node.ID]
 		by := report.Accuser
 		holdsUp := seen.Answered(by) && seen.Reports[by].Readiness != cluster.Ready || slices.ContainsFunc(report.Waits, func(w cluster.Wait) bool { return w.For == by })
 		if holdsUp && report.LogsDiffer {
 			differ[by] = append(differ[by], node.ID)
+		} else if holdsUp && report.Undecided {
+			undecided[by] = append(undecided[by], node.ID)
 		} else if holdsUp {
 			accused[by] = append(accused[by], node.ID)
 		}
@@ -177,6 +183,7 @@ func accusations(state *catalog.State, seen *survey.Survey) (list []string) {
 		}
 	}
 	tell(accused, cluster.DescribeFork)
+	tell(undecided, cluster.DescribeUndecidedFork)
 	tell(differ, cluster.DescribeForkedLogs)
 	return list
 }
@@ -188,7 +195,7 @@ func allWaits(seen *survey.Survey) (waits []cluster.Wait) {
 		for _, w := range report.Waits {
 			m := merged[w.For]
 			merged[w.For] = cluster.Wait{For: w.For, Shards: append(m.Shards, w.Shards...), Accuses: m.Accuses || w.Accuses, Witness: max(m.Witness, w.Witness),
-				Member: m.Member || w.Member}
+				Member: m.Member || w.Member, OtherVolume: m.OtherVolume || w.OtherVolume}
 		}
 	}
 	for _, node := range slices.Sorted(maps.Keys(merged)) {

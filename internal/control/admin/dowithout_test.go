@@ -43,6 +43,17 @@ func TestNobodyDoesWithoutANodeThatHangsOrHasSpokenAgainstAWaitingDisk(t *testin
 	require.Contains(t, describeWaits(state, seen), "likely to lose acknowledged writes")
 }
 
+func TestNobodyDoesWithoutANodeBesideADiskOnAnotherVolume(t *testing.T) {
+	state := &catalog.State{Map: cluster.Map{Nodes: []cluster.Node{{ID: 1, Name: "n1"}, {ID: 2, Name: "n2"}, {ID: 3, Name: "n3"}}}}
+	seen := &survey.Survey{Reports: map[cluster.NodeID]cluster.Report{
+		2: {Node: 2, Waits: []cluster.Wait{{For: 1, Silent: true, OtherVolume: true}}},
+		3: {Node: 3, Waits: []cluster.Wait{{For: 1, Silent: true}}},
+	}}
+	require.ErrorContains(t, checkNoneWorthWaitingFor(state, seen, []string{"n1"}, true), "another volume")
+	require.Contains(t, describeWaits(state, seen), "another volume")
+	require.NotContains(t, describeWaits(state, seen), "--accept-loss")
+}
+
 func TestNobodyIsAdvisedOrAllowedToDoWithoutANodeThatRunsUnheard(t *testing.T) {
 	state := &catalog.State{Map: cluster.Map{Nodes: []cluster.Node{{ID: 1, Name: "n1"}, {ID: 2, Name: "n2"}, {ID: 3, Name: "n3"}}}}
 	seen := &survey.Survey{Reports: map[cluster.NodeID]cluster.Report{

@@ -28,6 +28,9 @@ const TrustedNotice = "a peer is away, and trust-disks is on, so replicas go on 
 // AccusedWarning is logged when a peer's mark shows that the disk has forked.
 const AccusedWarning = "this node and a peer ignore each other, and both keep their data"
 
+// UndecidedNotice is logged instead while only the absence of other nodes keeps the two from telling whether it has.
+const UndecidedNotice = "this node and a peer ignore each other until their other peers are back"
+
 // doubt is what the node as a whole does about a start that was not proven.
 type doubt struct {
 	// saving is set while a change of the identity is on its way to the disk. Verdict is the next to be accepted, or Sound.
@@ -199,8 +202,9 @@ func (c *Core) knocks(node cluster.NodeID) bool {
 
 func (c *Core) tendDoubt() {
 	d := &c.doubt
-	unnoted, skipping := false, []cluster.DiskID(nil)
+	unnoted, misses, skipping := false, false, []cluster.DiskID(nil)
 	for _, l := range c.lanes {
+		misses, l.shards.MissesVoter = misses || l.shards.MissesVoter, false
 		unnoted, skipping = unnoted || l.shards.Unnoted, append(skipping, l.shards.Skipping...)
 		for _, fork := range l.shards.Forks {
 			d.forks[fork.Node] = fork.Run
@@ -208,7 +212,11 @@ func (c *Core) tendDoubt() {
 		l.shards.Unnoted, l.shards.Skipping, l.shards.Forks = false, nil, nil
 	}
 	if unnoted && !d.saving {
-		c.amend(func(id *identity.Identity) { id.TakePart(skipping...) }, c.peers.Rely)
+		c.amend(func(id *identity.Identity) {
+			if id.TakePart(skipping...); misses {
+				id.MissVoter()
+			}
+		}, c.peers.Rely)
 	}
 	if !c.config.Identity.Doubted() {
 		if slices.ContainsFunc(d.waived, c.peers.Live) {
@@ -255,15 +263,22 @@ func (c *Core) liftDoubt() {
 type accusation struct {
 	by    cluster.NodeID
 	since time.Duration
+	// undecided is set while the disk may yet turn out only to have gone back.
+	undecided bool
 	// err is set once it has lasted. Most end within a round trip.
 	err error
 }
 
 func (c *Core) tendAccusation() {
-	switch a, by := &c.standing.accusation, c.peers.Accuser(); {
-	case by != a.by:
-		*a = accusation{by: by, since: c.now.Mono}
-	case by != 0 && a.err == nil && c.now.Mono-a.since >= timeout.Longest:
+	a, by := &c.standing.accusation, c.peers.Accuser()
+	switch undecided := c.peers.Undecided(by) && !c.logsDiffer(by); {
+	case by != a.by || undecided != a.undecided:
+		*a = accusation{by: by, since: c.now.Mono, undecided: undecided}
+	case by == 0 || a.err != nil || c.now.Mono-a.since < timeout.Longest:
+	case undecided:
+		a.err = errors.New(cluster.DescribeUndecidedFork(c.layout.NameOf(by), c.layout.NameOf(c.config.Self)))
+		c.config.Logger.Info(UndecidedNotice, "because", a.err)
+	default:
 		describe := cluster.DescribeFork
 		if c.logsDiffer(by) {
 			describe = cluster.DescribeForkedLogs
@@ -322,7 +337,8 @@ func (c *Core) waits() (waits []cluster.Wait) {
 	for _, node := range slices.Sorted(maps.Keys(shards)) {
 		silent := node != c.config.Self && !c.peers.Live(node)
 		accuses := c.peers.Verdict(node) == identity.Forked || isWitness(node)
-		waits = append(waits, cluster.Wait{For: node, Shards: shards[node], Silent: silent, Accuses: silent && accuses, Witness: witness})
+		waits = append(waits, cluster.Wait{For: node, Shards: shards[node], Silent: silent, Accuses: silent && accuses, Witness: witness,
+			OtherVolume: c.config.Identity.OtherVolume})
 	}
 	return waits
 }

@@ -47,7 +47,7 @@ func (c *Core) Report() cluster.Report {
 		report.SlowBecause = cmp.Or(c.peers.SlowBecause(), "its disk was full, answered no reads, or fell too far behind to take writes")
 	}
 	if a := c.standing.accusation; a.err != nil {
-		report.Accuser, report.LogsDiffer = a.by, c.logsDiffer(a.by)
+		report.Accuser, report.LogsDiffer, report.Undecided = a.by, c.logsDiffer(a.by), a.undecided
 	}
 	// A stuck node is replaced, and a full one's shards might fill the other disks.
 	reason := c.standing.stuck.reason

@@ -186,7 +186,7 @@ func (c *Core) noteSpared() {
 		next = slices.Compact(slices.Sorted(slices.Values(slices.Concat(id.Spared, s.spared))))
 	}
 	if !slices.Equal(next, id.Spared) {
-		c.amend(func(id *identity.Identity) { id.Spared = next }, func() {})
+		c.amend(func(id *identity.Identity) { id.SetSpared(next) }, func() {})
 	}
 }
 

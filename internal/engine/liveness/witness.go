@@ -73,7 +73,8 @@ func (t *Table) Rely() {
 // Evidence returns what a heartbeat says of our disk.
 func (t *Table) Evidence(from cluster.NodeID, h *Heartbeat) identity.Evidence {
 	passed := h.Cleared == t.peer(from).against(h.Mark).Mark
-	return identity.Evidence{From: h.Mark.Disk, Passed: passed, Seen: h.Witnessed, Trail: h.WitnessedTrail}
+	alone := h.Fellows == identity.AllHeeded && t.identity.Fails(h.Witnessed) && t.aloneBeside(from)
+	return identity.Evidence{From: h.Mark.Disk, Passed: passed, Seen: h.Witnessed, Trail: h.WitnessedTrail, Fellows: h.Fellows, Alone: alone}
 }
 
 // Accuser returns a peer whose mark shows that our disk has forked, or 0.

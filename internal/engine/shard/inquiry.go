@@ -148,6 +148,15 @@ func (q inquiry) unmet() (disks []cluster.DiskID) {
 	return disks
 }
 
+// missesVoter reports whether the replica would go on with neither the word of some voter, nor a statement in its place.
+func (q inquiry) missesVoter(v verdict) bool {
+	return slices.ContainsFunc(q.group.Members, func(m membership.Member) bool {
+		node := m.ID.Node()
+		_, stated := v.stated[node]
+		return m.Votes() && m.ID != q.state.Replica && (!q.spoke(m) || q.waived(node)) && (!stated || v.trusted)
+	})
+}
+
 // mayKnowOfAMove returns the nodes of the placement. But that may be as old as our disk, and a voter
 // that is gone may have been the only other one to know better. The shard may then be on any node, even one that so old a catalog lists as gone.
 func (q inquiry) mayKnowOfAMove() []cluster.NodeID {

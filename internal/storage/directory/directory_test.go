@@ -141,6 +141,26 @@ func TestRenamedDirectoryIsTrustedAndCopiedOneIsInDoubt(t *testing.T) {
 	require.False(t, moved.Copied, "a node has run here, so this may be the real directory")
 }
 
+func TestDirectoryOnAnotherVolumeIsInDoubt(t *testing.T) {
+	for _, c := range []struct {
+		before, after []string
+		other         bool
+	}{
+		{[]string{"a"}, []string{"b"}, true}, {[]string{"a", "b"}, []string{"c", "d"}, true},
+		{[]string{"a"}, []string{"a"}, false}, {[]string{"a", "b"}, []string{"b", "c"}, false}, {nil, []string{"a"}, false}, {[]string{"a"}, nil, false},
+	} {
+		config := at(t.TempDir())
+		config.Volumes = func(string) []string { return c.before }
+		open(t, config)
+		config.Volumes = func(string) []string { return c.after }
+		for range 2 { // The doubt outlasts a restart.
+			d := open(t, config)
+			require.Equal(t, []bool{c.other, c.other}, []bool{d.Identity.InDoubt, d.Identity.OtherVolume}, c)
+			require.NoError(t, d.SaveIdentity(*d.Identity))
+		}
+	}
+}
+
 func TestDamageIsNeverTakenForAnotherIdentityOrFormat(t *testing.T) {
 	d := open(t, at(t.TempDir()))
 	require.NoError(t, d.Identity.Begin(7, 100))

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"slices"
 
 	"github.com/parcelwise/waybill/internal/base/durable"
 	"github.com/parcelwise/waybill/internal/storage/identity"
@@ -29,6 +30,8 @@ type content struct {
 	identity.Identity
 	// Origin is what the file system says of the file itself. A copy says otherwise.
 	Origin string `json:"origin"`
+	// Volumes are the serials of those that the file was written to. Programs up to 1.4.0 save none.
+	Volumes []string `json:"volumes,omitempty"`
 }
 
 func checksum(format int, content []byte) uint32 {
@@ -60,10 +63,18 @@ func (d *Directory) loadIdentityFrom(path string) (*identity.Identity, error) {
 	}
 	origin, err := d.config.Origin(path)
 	saved.InDoubt = saved.InDoubt || origin != saved.Origin
+	if allDiffer(d.config.Volumes(path), saved.Volumes) {
+		saved.InDoubt, saved.OtherVolume = true, true
+	}
 	if path == d.path(dataName, identityName) {
 		d.Copied = origin != saved.Origin
 	}
 	return &saved.Identity, err
+}
+
+// allDiffer is false if either list is unknown, or if only some volumes of an array have been replaced.
+func allDiffer(serials, others []string) bool {
+	return len(serials) > 0 && len(others) > 0 && !slices.ContainsFunc(serials, func(s string) bool { return slices.Contains(others, s) })
 }
 
 func (d *Directory) read(path string) ([]byte, error) {
@@ -85,7 +96,7 @@ func (d *Directory) saveIdentityIn(folder string, id identity.Identity) error {
 		if err != nil {
 			return nil, err
 		}
-		encoded, err := json.Marshal(content{Identity: id, Origin: origin})
+		encoded, err := json.Marshal(content{Identity: id, Origin: origin, Volumes: d.config.Volumes(path + unfinished)})
 		if err != nil {
 			return nil, err
 		}

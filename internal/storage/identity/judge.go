@@ -36,6 +36,9 @@ type Evidence struct {
 	Empty bool
 	// Seconded is set if we share shards with the peer, each of which waits for its word, and their other voters heed it and have lost nothing.
 	Seconded bool
+	// Fellows is what the peer says of the other nodes that it shares shards with. Alone is set if all of ours heed us, or say the best of theirs.
+	Fellows Fellows
+	Alone   bool
 }
 
 // Judge is the whole table. The first case that fits decides.
@@ -68,6 +71,8 @@ func (id *Identity) Judge(e Evidence) Verdict {
 		return Behind // We have taken part only in shards whose voters saw nothing of what we lack.
 	case e.Passed && !skipped && !slices.ContainsFunc(e.Trail, lacksRun):
 		return Behind // It only saw further into a run than did the voters that we asked.
+	case e.Passed && e.Fellows == AllHeeded && e.Alone && id.MayBeAlone(e):
+		return Behind // No other disk has run twice, so no shard has: see fellows.go.
 	}
 	return Forked
 }

@@ -54,6 +54,8 @@ func TestJudge(t *testing.T) {
 	unpassed := func(e *identity.Evidence) { e.Passed = false }
 	empty := func(e *identity.Evidence) { e.Empty = true }
 	seconded := func(e *identity.Evidence) { e.Seconded = true }
+	alone := func(e *identity.Evidence) { e.Fellows, e.Alone = identity.AllHeeded, true }
+	misses := func(id *identity.Identity) *identity.Identity { id.MissVoter(); return id }
 	original := disk(t, run{3, 150, false, false})
 
 	for name, c := range map[string]struct {
@@ -61,6 +63,13 @@ func TestJudge(t *testing.T) {
 		seen identity.Evidence
 		want identity.Verdict
 	}{
+		"no other disk has run twice":             {disk(t, rebooted), with(served, alone), identity.Behind},
+		"the same, after a restart":               {disk(t, rebooted, run{3, 300, true, true}), with(served, alone), identity.Behind},
+		"the same, but we can't have gone back":   {disk(t, restarted), with(served, alone), identity.Forked},
+		"the same, but we have missed a voter":    {misses(disk(t, rebooted)), with(served, alone), identity.Forked},
+		"the same, but we have skipped the peer":  {skips(disk(t, rebooted)), with(served, alone), identity.Forked},
+		"the same, but the peer fails our mark":   {disk(t, rebooted), with(with(served, alone), unpassed), identity.Forked},
+		"the same, but a fellow of ours is away":  {disk(t, rebooted), with(served, func(e *identity.Evidence) { e.Fellows = identity.AllHeeded }), identity.Forked},
 		"a restart":                               {disk(t, restarted), first, identity.Sound},
 		"a skipped peer":                          {skips(disk(t, rebooted)), first, identity.Unsure},
 		"an old packet of a skipped peer":         {skips(disk(t, rebooted)), with(first, unpassed), identity.Unclear},

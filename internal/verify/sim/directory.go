@@ -29,7 +29,8 @@ const (
 func (i image) directory(files vfs.FS, newDisk func() cluster.DiskID) (*directory.Directory, error) {
 	return directory.Open(directory.Config{
 		FS: files, Root: nodeDir, Logger: slog.New(slog.DiscardHandler), NewDisk: newDisk,
-		Origin: func(string) (string, error) { return strconv.Itoa(i.copies), nil },
+		Origin:  func(string) (string, error) { return strconv.Itoa(i.copies), nil },
+		Volumes: func(string) []string { return []string{strconv.Itoa(i.volume)} },
 	})
 }
 

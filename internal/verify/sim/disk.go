@@ -21,6 +21,8 @@ type image struct {
 	store *state.Memory
 	// copies counts how often the files have been copied, which a real file system shows in their inodes.
 	copies int
+	// volume is the serial of the volume that holds them.
+	volume int
 }
 
 // clone returns what a crash would leave. A killed process loses nothing that
@@ -32,7 +34,7 @@ func (i image) clone(d dice, keepUnsynced bool) image {
 		config.UnsyncedDataPercent = 100
 	}
 	store, _ := i.store.Crash()
-	return image{files: i.files.CrashClone(config), store: store, copies: i.copies}
+	return image{files: i.files.CrashClone(config), store: store, copies: i.copies, volume: i.volume}
 }
 
 // disk is one life of a machine's directory.

@@ -149,12 +149,12 @@ var plantedDiskBugs = []plantedBug{
 		old:  "i+1 < len(id.Runs) && t.has(id.end(i))", new: "t.has(Mark{Disk: id.Disk, Boot: id.Runs[i].Boot})",
 	},
 	{
-		name: "fork-feared-of-an-old-disk", breaks: NoPanic, script: "TestOldDiskIsSeenOnlyByANewOne",
+		name: "fork-feared-of-an-old-disk", breaks: NoPanic, script: "TestOldDiskIsSeenOnlyByANewOne", maskedByWords: true,
 		file: "storage/identity/judge.go",
 		old:  "case id.tookPartOnlyIn(e.marks()):", new: "case false:",
 	},
 	{
-		name: "fork-feared-of-an-empty-node", breaks: NoPanic, script: "TestEmptyNodeGoesBackAndItsWitnessRestarts",
+		name: "fork-feared-of-an-empty-node", breaks: NoPanic, script: "TestEmptyNodeGoesBackAndItsWitnessRestarts", maskedByWords: true,
 		file: "storage/identity/judge.go",
 		old:  "e.Passed && e.Empty", new: "false",
 	},
@@ -164,7 +164,7 @@ var plantedDiskBugs = []plantedBug{
 		old:  "!slices.ContainsFunc(e.Trail, lack):", new: "false:",
 	},
 	{
-		name: "fork-feared-of-a-later-mark", breaks: NoPanic, script: "TestStrangerSawFurtherThanTheVoters",
+		name: "fork-feared-of-a-later-mark", breaks: NoPanic, script: "TestStrangerSawFurtherThanTheVoters", maskedByWords: true,
 		file: "storage/identity/judge.go",
 		old:  "e.Passed && !skipped &&", new: "false &&",
 	},
