@@ -68,7 +68,7 @@ These hold for bad blocks too. They also let a rebooted replica [wait for a lost
 ## Filling in single events
 
 Snapshots left two cases. Every copy could have holes, but [not the same ones](bugs/recovery-takes-one-harmed-copy.md). And the sound copy could be [further behind than the long log reaches](bugs/sound-replica-too-far-behind.md).
-So a replica that lacks only events, in a shard without a leader, now copies itself and asks the other members for each hole on the way (`node/fill.go`). A forced recovery does the same, and gives up only what nobody has.
+So a replica that lacks only events, in a shard without a leader, now copies itself and asks the other copies for each hole on the way (`node/fill.go`). A forced recovery does the same, and gives up only what nobody has.
 
 A position names an event only until its history is deleted, or erased with its record. Two copies that have applied different amounts may so have different events there.
 
@@ -78,7 +78,9 @@ A position names an event only until its history is deleted, or erased with its 
 | Compare the events on both sides of the hole | Often there are none, as a sweep took all of a record's. |
 | Compare the histories' incarnations | Only a history that a cursor has read has one. |
 | Read the log between the two copies | That is what the second case lacks. |
-| Look for a note of the history's end, from the earlier copy's moment on | Chosen. Cursors already need those notes. They last as long as outcomes, so a copy that is further behind than that gives nothing. |
+| Look for a note of the history's end, from the earlier copy's moment on | Chosen. Cursors already need those notes. They last as long as outcomes. |
+
+For a copy that is further behind than that, the second and third ways are used where they apply. The rest is [in doubt, and the operator decides](bugs/recovery-passes-over-a-sound-copy.md) (`node/donors.go`).
 
 Each hole costs one round trip, so a shard with very many is slow to mend between regions. A try that meets an event which nobody has is thrown away, and the node then rests for as long as its tries took.
 

@@ -25,6 +25,7 @@ The switches that are left trade one good thing for another, and only their user
 | `config set trust-disks on` (format 9) | A rebooted machine waits for no dead peer | A disk that is put back then loses writes | [Trusted disks](trusted-disks.md) |
 | `shard recover --old-disks-wiped` (format 9) | A recovery where disks were trusted | Lost disks that boot again would serve | [Trusted disks](trusted-disks.md) |
 | `shard recover --drop-in-doubt` | No refused write turns out applied | Most writes in doubt were acknowledged | [The bug](bugs/recovery-applies-a-refused-write.md) |
+| `shard recover --old-events keep` or `drop` | A recovery goes on though only an old copy has some events | To keep may bring back deleted events, and to drop may lose live ones | [The bug](bugs/recovery-passes-over-a-sound-copy.md) |
 | `restore --rehearsal` | A trial whose revocations no later restore takes | A real successor's revoked tokens could work again | [The bug](bugs/restore-takes-a-rehearsals-revocations.md) |
 | `restore --beside-old` | A restore beside the live cluster | An id could apply in both | [The bug](bugs/old-cluster-serves-after-restore.md) |
 | `restore --forget-outcomes` | A shorter window or `--keep-outcomes` | Writes in doubt may stay so | [The bug](bugs/restore-forgets-outcomes.md) |

@@ -28,7 +28,12 @@ func queueKey(shard uint32, name string) string { return keyIn(shard, queueShard
 
 // newQueues returns once every node has all the events in its store's files.
 func newQueues(t *testing.T, program string) queues {
-	q := queues{stock{cluster: startProgram(t, program, devcluster.Config{Shards: queueShards}), events: map[string]string{}}}
+	return queuesIn(startProgram(t, program, devcluster.Config{Shards: queueShards}))
+}
+
+// queuesIn needs all shards to be on the first three nodes.
+func queuesIn(c cluster) queues {
+	t, q := c.t, queues{stock{cluster: c, events: map[string]string{}}}
 	var err error
 	q.hub, err = client.Dial(t.Context(), client.Config{Name: "hub", Addrs: q.Addresses()})
 	require.NoError(t, err)
@@ -37,7 +42,7 @@ func newQueues(t *testing.T, program string) queues {
 		q.add(queueKey(shard, "harmed/"))
 		q.add(queueKey(shard, "spared/"))
 	}
-	for _, node := range q.Nodes() {
+	for _, node := range q.Nodes()[:3] {
 		q.await("a checkpoint", func() bool {
 			for _, text := range q.events {
 				if found, _ := inStore(t, node, text); !found {
@@ -67,9 +72,10 @@ func (q queues) makeHolesIn(name string, node *devcluster.Node, shards ...uint32
 		s, _, err := store.Open(store.Config{Dir: filepath.Join(node.Dir, "data", "store"), Simulation: &store.Simulation{Pack: 4096, FanIn: 8}})
 		require.NoError(q.t, err)
 		taken := false
-		require.NoError(q.t, s.MakeHoles(shard, func(key string) bool {
-			taken = taken || strings.HasPrefix(key, name)
-			return strings.HasPrefix(key, name)
+		require.NoError(q.t, s.MakeHolesAt(shard, func(key string, first uint64) bool {
+			chosen := strings.HasPrefix(key, name) && first == 1
+			taken = taken || chosen
+			return chosen
 		}))
 		require.True(q.t, taken, "%s has no event file with the record of shard %d", node.Name, shard)
 	}

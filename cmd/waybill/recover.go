@@ -17,7 +17,7 @@ import (
 
 func newShardRecoverCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "recover [--accept-loss] [--old-machines-off] [--drop-in-doubt]",
+		Use:   "recover [--accept-loss] [--old-machines-off] [--drop-in-doubt] [--old-events keep|drop]",
 		Short: "Revive the shards that have lost most of their disks",
 		Long: "Recover revives each shard that has lost its majority for good, from its most advanced replica.\n" +
 			"Acknowledged writes that only the lost disks had are gone. Without --accept-loss it only says what it would do.\n\n" +
@@ -42,6 +42,16 @@ func newShardRecoverCommand() *cobra.Command {
 	_ = cmd.Flags().SetAnnotation("old-disks-wiped", onlyTyped, nil)
 	var wasAhead *time.Duration
 	wasAheadFlag(cmd, &wasAhead)
+	// This decides on events that only an old copy has. It has no default, because to keep them may bring back deleted events, and to
+	// drop them may lose live ones. Give it when the verb asks: journal/bugs/recovery-passes-over-a-sound-copy.md.
+	var oldEvents feed.OldEvents
+	cmd.Flags().Func("old-events", "`keep` or drop the events in doubt, which only an old copy has", func(text string) error {
+		if oldEvents = feed.OldEvents(text); oldEvents != feed.KeepOldEvents && oldEvents != feed.DropOldEvents {
+			return errors.New("give keep or drop")
+		}
+		return nil
+	})
+	_ = cmd.Flags().SetAnnotation("old-events", onlyTyped, nil)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		out, inDoubt := cmd.OutOrStdout(), backup.InDoubt(*drop)
 		losses, err := backup.Losses(cmd.Context(), client, inDoubt)
@@ -60,10 +70,15 @@ func newShardRecoverCommand() *cobra.Command {
 		if err != nil {
 			return fmt.Errorf("%w\nNothing was changed", err)
 		}
-		for _, loss := range losses {
+		var undecided error
+		for i, loss := range losses {
 			printLoss(out, loss)
-			if err := printHoles(cmd, client, loss); err != nil {
+			doubted, err := printHoles(cmd, client, loss)
+			if err != nil {
 				return fmt.Errorf("%w\nNothing was changed", err)
+			}
+			if losses[i].OldEvents = oldEvents; doubted > 0 && oldEvents == "" {
+				undecided = errors.New(feed.AskOldEvents)
 			}
 		}
 		if len(losses) > 0 {
@@ -75,7 +90,7 @@ func newShardRecoverCommand() *cobra.Command {
 			fmt.Fprintln(out, "most keepers have lost their disks. --accept-loss chooses new ones, which by itself loses nothing")
 		}
 		printDoubts(out, losses, inDoubt)
-		if err := checkGivenUp(losses, keepers, *oldAreOff, *oldAreWiped); err != nil {
+		if err := errors.Join(undecided, checkGivenUp(losses, keepers, *oldAreOff, *oldAreWiped)); err != nil {
 			if *accept {
 				return fmt.Errorf("%w\nNo shard was revived", err)
 			}
@@ -162,19 +177,30 @@ func printLoss(w io.Writer, loss backup.Loss) {
 	}
 }
 
-func printHoles(cmd *cobra.Command, client *admin.Client, loss backup.Loss) error {
+// printHoles returns the number of events in doubt.
+func printHoles(cmd *cobra.Command, client *admin.Client, loss backup.Loss) (doubted uint64, _ error) {
 	if !loss.HasHoles {
-		return nil
+		return 0, nil
 	}
 	out, count := cmd.OutOrStdout(), uint64(0)
 	err := backup.EachHole(cmd.Context(), client, loss, func(h feed.Hole) {
+		if h.InDoubt {
+			doubted += h.Last - h.First + 1
+			fmt.Fprintf(out, "shard %d: in doubt: key %q, field %q, events %d to %d, the first from client %q, seq %d\n", loss.Shard, h.Key, h.Field, h.First, h.Last, h.Client, h.Seq)
+			return
+		}
 		count += h.Last - h.First + 1
 		fmt.Fprintf(out, "shard %d: lost: key %q, field %q, events %d to %d\n", loss.Shard, h.Key, h.Field, h.First, h.Last)
 	})
-	if err == nil {
-		fmt.Fprintf(out, "shard %d: the copy on %s is damaged. It lacks %d events that no other copy can give it, and the recovery keeps all the rest\n", loss.Shard, loss.Survivor, count)
+	if err != nil {
+		return 0, err
 	}
-	return err
+	var more string
+	if doubted > 0 {
+		more = fmt.Sprintf(", %d more are in doubt", doubted)
+	}
+	fmt.Fprintf(out, "shard %d: the copy on %s is damaged. It lacks %d events that no other copy can give it%s, and the recovery keeps all the rest\n", loss.Shard, loss.Survivor, count, more)
+	return doubted, nil
 }
 
 func printDoubts(w io.Writer, losses []backup.Loss, inDoubt backup.InDoubt) {

@@ -4,28 +4,22 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"net/http"
 	"time"
 
 	"github.com/parcelwise/waybill/api"
-	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/base/sleep"
 	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/engine/core"
-	"github.com/parcelwise/waybill/internal/engine/once"
 	"github.com/parcelwise/waybill/internal/engine/shard"
 	"github.com/parcelwise/waybill/internal/storage/state"
-	"github.com/parcelwise/waybill/internal/storage/store"
 )
 
 // A replica that lacks only events can get just those from the shard's other copies, which may be behind it, or have holes of their own.
-//
-// A position means the same event in two copies, unless its history has ended between their moments, and another has taken its name.
-// Each end leaves a note (once.EndOf), so each side looks for one after the earlier of the two moments. See journal/holes.md.
+// donors.go judges what they give. See journal/holes.md.
 
 const (
-	fillPath = "/fill"
+	fillPath = "/events"
 	// fillPause leaves an owner, or a sound replica, the time to send a snapshot first.
 	fillPause = 2 * timeout.Longest
 )
@@ -44,6 +38,7 @@ type fillReply struct {
 	Summary   []byte
 	HasLeader bool
 	Events    [][]byte
+	historyFacts
 }
 
 func (n *Node) serveFill(w http.ResponseWriter, r *http.Request) {
@@ -82,11 +77,11 @@ func (n *Node) answerFill(ctx context.Context, q *fillQuery) (reply fillReply, _
 	if err != nil {
 		return reply, err
 	}
-	if ended, err := n.mayHaveEnded(q, min(q.Moment, own.Moment())); ended || err != nil {
+	if reply.historyFacts, err = n.factsOf(q, min(q.Moment, own.Moment())); err != nil {
 		return reply, err
 	}
-	if after, _, err := n.remainsOf(ctx, q.Shard); after == nil || after.Replica != own.Replica {
-		return reply, errors.Join(errors.New("the replica was replaced meanwhile"), err)
+	if after, _, err := n.remainsOf(ctx, q.Shard); after == nil || after.Replica != own.Replica || after.Applied != own.Applied {
+		return reply, errors.Join(errChanged, err)
 	}
 	for _, event := range events {
 		reply.Events = append(reply.Events, api.AppendMessage(nil, event))
@@ -106,127 +101,7 @@ func (n *Node) remainsOf(ctx context.Context, id uint32) (own *shard.Summary, ha
 	return found.summary, found.hasLeader, err
 }
 
-func (n *Node) mayHaveEnded(q *fillQuery, since uint64) (bool, error) {
-	end := once.EndOf(q.Key, string(q.Field))
-	return n.store.MayHaveRecorded(q.Shard, string(end[:]), since)
-}
-
-// A filling gets events for this node's replica from the other copies.
-type filling struct {
-	node   *Node
-	ctx    context.Context
-	own    *shard.Summary
-	donors []donor
-	// hasLeader is set if any of them knows of one, and silent has the errors of the nodes that have not answered.
-	hasLeader bool
-	silent    error
-}
-
-type donor struct {
-	node    cluster.Node
-	summary shard.Summary
-}
-
-// newFilling asks the shard's other members what they hold.
-func (n *Node) newFilling(ctx context.Context, id uint32) (*filling, error) {
-	own, _, err := n.remainsOf(ctx, id)
-	if own == nil {
-		return nil, errors.Join(fmt.Errorf("this node has no replica of shard %d", id), err)
-	}
-	f := &filling{node: n, ctx: ctx, own: own}
-	for _, member := range own.Group.Nodes() {
-		if node, listed := n.catalog.Map().Node(member); listed && member != own.Replica.Node() {
-			f.silent = errors.Join(f.silent, f.meet(node))
-		}
-	}
-	return f, nil
-}
-
-func (f *filling) meet(node cluster.Node) error {
-	reply, summary, err := f.ask(node, &fillQuery{})
-	if errors.Is(err, errUnknownQuery) {
-		return fmt.Errorf("%s may have events that shard %d lacks here, but its version can't give them: upgrade it first", node.Name, f.own.Shard)
-	} else if err != nil || reply.Summary == nil {
-		return err
-	}
-	shares, err := ask(f.ctx, f.node, func(c *core.Core) bool { return summary.Shard == f.own.Shard && c.SharesHistory(&summary) })
-	if f.hasLeader = f.hasLeader || reply.HasLeader; shares {
-		f.donors = append(f.donors, donor{node, summary})
-	}
-	return err
-}
-
-func (f *filling) ask(node cluster.Node, q *fillQuery) (reply fillReply, summary shard.Summary, _ error) {
-	q.Cluster, q.Shard, q.Moment = f.node.catalog.Map().ID, f.own.Shard, f.own.Moment()
-	data, err := json.Marshal(q)
-	if err == nil {
-		data, err = f.node.postQuery(f.ctx, node.PeerAddr+fillPath, data, timeout.Stuck)
-	}
-	if err == nil {
-		err = json.Unmarshal(data, &reply)
-	}
-	if err == nil && reply.Summary != nil {
-		summary, err = shard.DecodeSummary(reply.Summary)
-	}
-	if err != nil {
-		return reply, summary, fmt.Errorf("asking %s for events of shard %d: %w", node.Name, q.Shard, err)
-	}
-	return reply, summary, nil
-}
-
-// page returns consecutive events, from the earliest that any donor has.
-func (f *filling) page(q *fillQuery) (best []*api.Event, _ error) {
-	for _, d := range f.donors {
-		reply, summary, err := f.ask(d.node, q)
-		if err != nil {
-			return nil, err
-		} else if summary.Replica != d.summary.Replica {
-			return nil, fmt.Errorf("%s no longer has its replica of shard %d", d.node.Name, q.Shard)
-		}
-		ended, err := f.node.mayHaveEnded(q, min(q.Moment, summary.Moment()))
-		if err != nil {
-			return nil, err
-		} else if ended || len(reply.Events) == 0 {
-			continue
-		}
-		page := make([]*api.Event, len(reply.Events))
-		for i, data := range reply.Events {
-			page[i] = new(api.Event)
-			if err := page[i].UnmarshalVT(data); err != nil || page[i].Position != page[0].Position+uint64(i) || page[i].Position < q.First || page[i].Position > q.Last {
-				return nil, fmt.Errorf("%s gave events that were not asked for", d.node.Name)
-			}
-		}
-		if page[0].Position == q.First {
-			return page, nil
-		} else if best == nil || page[0].Position < best[0].Position {
-			best = page
-		}
-	}
-	return best, nil
-}
-
-// filler returns a store.Filler, which tells lacks of the events that no donor has.
-func (f *filling) filler(lacks func(key, field string, first, last uint64) error) store.Filler {
-	return func(key, field string, first, last uint64, give func(*api.Event) error) error {
-		for q := (&fillQuery{Key: []byte(key), Field: []byte(field), First: first, Last: last}); q.First <= last; {
-			page, err := f.page(q)
-			if err != nil {
-				return err
-			} else if len(page) == 0 {
-				return lacks(key, field, q.First, last)
-			} else if page[0].Position > q.First {
-				err = lacks(key, field, q.First, page[0].Position-1)
-			}
-			for i := 0; err == nil && i < len(page); i++ {
-				err = give(page[i])
-			}
-			if q.First = page[len(page)-1].Position + 1; err != nil {
-				return err
-			}
-		}
-		return nil
-	}
-}
+var errChanged = errors.New("the replica has changed meanwhile")
 
 // fillHoles mends the replicas that no snapshot does, if the other copies have all that they lack.
 func (n *Node) fillHoles(ctx context.Context) {
@@ -257,10 +132,15 @@ func (n *Node) fillHolesOf(ctx context.Context, id uint32) error {
 		return err
 	} else if f.hasLeader {
 		return nil
-	} else if len(f.donors) == 0 {
+	}
+	fail := func(_, _ string, _, _ uint64, _ func(*api.Event) error) error {
 		return errors.Join(errNoCopyHasIt, f.silent)
 	}
-	fill := f.filler(func(_, _ string, _, _ uint64) error { return errNoCopyHasIt })
+	// Few other nodes have a copy, so they are asked only once the members have failed.
+	fill := f.filler(sameHistory, func(key, field string, first, last uint64, give func(*api.Event) error) error {
+		f.meetAll()
+		return f.filler(sameHistory, fail)(key, field, first, last, give)
+	})
 	// To give up on the answer would leave the shard pinned.
 	snapshot, err := ask(context.Background(), n, func(c *core.Core) state.Snapshot {
 		if now, _ := c.RemainsOf(id); now == nil || now.Replica != f.own.Replica || now.Applied != f.own.Applied || c.Map().Generation(id) != now.Replica.Generation() {
@@ -269,7 +149,7 @@ func (n *Node) fillHolesOf(ctx context.Context, id uint32) error {
 		return n.store.ExportRemains(id, fill)
 	})
 	if snapshot == nil {
-		return errors.Join(errors.New("the replica has changed meanwhile"), err)
+		return errors.Join(errChanged, err)
 	}
 	staged, err := n.restage(id, snapshot, stopsWith{ctx})
 	if closeErr := snapshot.Close(); err != nil {

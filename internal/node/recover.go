@@ -16,6 +16,7 @@ import (
 	"github.com/parcelwise/waybill/internal/engine/core"
 	"github.com/parcelwise/waybill/internal/engine/shard"
 	"github.com/parcelwise/waybill/internal/storage/state"
+	"github.com/parcelwise/waybill/internal/storage/store"
 )
 
 func (t *transfer) sendRemains() error {
@@ -50,12 +51,19 @@ func (t *transfer) sendHoles() error {
 		return err
 	}
 	out := t.stream()
-	fill := others.filler(func(key, field string, first, last uint64) error {
-		return out.JSON(feed.Hole{Key: key, Field: field, First: first, Last: last})
-	})
 	pulse := t.pulseSeldom(out)
+	list := &holeList{out: out}
+	lost := func(key, field string, first, last uint64, _ func(*api.Event) error) error {
+		return list.add(feed.Hole{Key: key, Field: field, First: first, Last: last})
+	}
+	fill := others.filler(sameHistory, func(key, field string, first, last uint64, _ func(*api.Event) error) error {
+		return others.filler(inDoubt, lost)(key, field, first, last, func(e *api.Event) error {
+			doubted := feed.Hole{Key: key, Field: field, First: e.Position, Last: e.Position, InDoubt: true, Client: e.Client, Seq: e.Seq}
+			return errors.Join(list.add(doubted), pulse())
+		})
+	})
 	err = t.node.store.EachHole(id, pulse, func(key, field string, first, last uint64) error {
-		return fill(key, field, first, last, func(*api.Event) error { return pulse() })
+		return errors.Join(fill(key, field, first, last, func(*api.Event) error { return pulse() }), list.flush())
 	})
 	if err != nil {
 		return err
@@ -63,12 +71,52 @@ func (t *transfer) sendHoles() error {
 	return out.End()
 }
 
-// fullFilling needs the word of every member, or a recovery could give up more events than it has listed.
+// A holeList joins the parts of one hole that go on from each other, and are of one kind.
+type holeList struct {
+	out  *feed.Writer
+	open *feed.Hole
+}
+
+func (l *holeList) add(h feed.Hole) error {
+	if l.open != nil && l.open.InDoubt == h.InDoubt && l.open.Last+1 == h.First {
+		l.open.Last = h.Last
+		return nil
+	}
+	err := l.flush()
+	l.open = &h
+	return err
+}
+
+func (l *holeList) flush() error {
+	open := l.open
+	if l.open = nil; open == nil {
+		return nil
+	}
+	return l.out.JSON(open)
+}
+
+// recoveryFiller gives up the events that no copy has. Those in doubt need the operator's word.
+func recoveryFiller(others *filling, choice feed.OldEvents) store.Filler {
+	giveUp := func(_, _ string, _, _ uint64, _ func(*api.Event) error) error { return nil }
+	keep := others.filler(inDoubt, giveUp)
+	switch choice {
+	case feed.KeepOldEvents:
+		return others.filler(sameHistory, keep)
+	case feed.DropOldEvents:
+		return others.filler(sameHistory, giveUp)
+	}
+	return others.filler(sameHistory, func(key, field string, first, last uint64, _ func(*api.Event) error) error {
+		return keep(key, field, first, last, func(*api.Event) error { return errors.New(feed.AskOldEvents) })
+	})
+}
+
+// fullFilling needs the word of every node, or a recovery could give up more events than it has listed.
 func (t *transfer) fullFilling(id uint32) (*filling, error) {
 	f, err := t.node.newFilling(t.ctx(), id)
 	if err != nil {
 		return nil, err
 	}
+	f.meetAll()
 	return f, f.silent
 }
 
@@ -103,7 +151,7 @@ func (t *transfer) revive() error {
 		if err != nil {
 			return err
 		}
-		fill := others.filler(func(_, _ string, _, _ uint64) error { return nil })
+		fill := recoveryFiller(others, feed.OldEvents(t.query(feed.OldEventsChoice)))
 		export = func(id uint32) state.Snapshot {
 			return t.node.store.ExportRemains(id, func(key, field string, first, last uint64, give func(*api.Event) error) error {
 				return errors.Join(fill(key, field, first, last, give), out.Pulse(), t.control.Flush())

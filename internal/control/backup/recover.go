@@ -39,6 +39,8 @@ type Loss struct {
 	Overwritten int
 	// HasHoles means that the survivor lacks some events. EachHole lists those that no other copy can give it.
 	HasHoles bool
+	// OldEvents is set by the caller of Recover, if some of those are in doubt.
+	OldEvents feed.OldEvents
 	// SetAside says which nodes may have more of it in data that they set aside. It is the same for all the losses of one look.
 	SetAside []string
 
@@ -313,6 +315,7 @@ func (r *remote) revive(ctx context.Context, losses []Loss, consent *consent, wa
 			query := shardQuery(loss.Shard)
 			query.Set("generation", fmt.Sprint(issued.Generation))
 			query.Set(feed.Committed, fmt.Sprint(loss.committed))
+			query.Set(feed.OldEventsChoice, string(consent.listed[loss.Shard].OldEvents))
 			if loss.kept != shard.WholeLog {
 				query.Set(feed.DropAfter, fmt.Sprint(loss.kept))
 			}

@@ -56,7 +56,7 @@ func (c *Core) RemainsOf(id uint32) (_ *shard.Summary, hasLeader bool) {
 	return new(*r.Summary()), leader != 0
 }
 
-// SharesHistory reports whether another node's replica is a fellow of this node's, and all that both have applied is the same.
+// SharesHistory reports whether all that another node's replica and this node's have both applied is the same.
 func (c *Core) SharesHistory(other *shard.Summary) bool {
 	r := c.slots[other.Shard].replica
 	return r != nil && r.SharesHistory(other)

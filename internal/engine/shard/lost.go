@@ -102,9 +102,11 @@ func (r *Replica) MendsWith(applied raftlog.EntryID) bool {
 	return r.Lost() && applied.Index >= r.state.Applied.Index && r.Log().Contains(applied)
 }
 
-// SharesHistory reports whether a summary is a fellow member's, and of the same history as far as terms can show.
+// SharesHistory reports whether a summary is of the same history, as far as terms can show.
+// A copy of the cluster may have added a stranger, so one that is no member must be at a point that this replica has passed.
 func (r *Replica) SharesHistory(other *Summary) bool {
 	_, member := r.state.Group.Member(other.Replica)
 	ours, theirs := r.doubt.past(), other.Past()
-	return member && !ours.forksFrom(theirs) && !theirs.outruns(ours)
+	passed := ours.generation == theirs.generation && theirs.applied <= ours.applied && ours.reaches(theirs)
+	return (member || passed) && !ours.forksFrom(theirs) && !theirs.outruns(ours)
 }

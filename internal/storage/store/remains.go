@@ -28,15 +28,28 @@ func (fill Filler) fillHole(key, field []byte, h *hole, visit func(*stretch) err
 
 // RemainingEvents returns a page of consecutive events, which begins with the earliest from first to last that the shard has.
 // The shard may have holes. The page is empty if it has none of those events.
-func (s *Store) RemainingEvents(shard uint32, key, field string, first, last uint64) ([]*api.Event, error) {
+func (s *Store) RemainingEvents(shard uint32, key, field string, first, last uint64) (events []*api.Event, _ error) {
 	for {
-		if events, err := s.tryRemainingEvents(shard, key, field, first, last); !errors.Is(err, errFileGone) {
+		err := s.withRemainingHead(shard, key, func(r *reading, head []byte) (err error) {
+			events, err = r.remainingEvents(head, key, field, first, last)
+			return err
+		})
+		if !errors.Is(err, errFileGone) {
 			return events, err
 		}
 	}
 }
 
-func (s *Store) tryRemainingEvents(shard uint32, key, field string, first, last uint64) (_ []*api.Event, err error) {
+// RemainingHistory describes a history of a shard that may have holes.
+func (s *Store) RemainingHistory(shard uint32, key, field string) (history fields.History, _ error) {
+	err := s.withRemainingHead(shard, key, func(_ *reading, head []byte) error {
+		history = fields.HistoryOf(head, field, 0)
+		return nil
+	})
+	return history, err
+}
+
+func (s *Store) withRemainingHead(shard uint32, key string, use func(r *reading, head []byte) error) (err error) {
 	h := headSearches.Get().(*headSearch)
 	defer h.end()
 	r, err := s.pinIf(tenancy.hasRemains, shard, func(v *view, slot slot) []*segment {
@@ -44,17 +57,21 @@ func (s *Store) tryRemainingEvents(shard uint32, key, field string, first, last 
 		return v.mayHave(nil, h.point)
 	})
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer r.finish(&err)
 	head, err := h.search(&r, s.tables, shard, key)
 	if err != nil {
-		return nil, err
+		return err
 	}
+	return use(&r, head)
+}
+
+func (r *reading) remainingEvents(head []byte, key, field string, first, last uint64) ([]*api.Event, error) {
 	// Beyond the head's positions, the segments may still have events of an earlier history of that name.
 	history := fields.HistoryOf(head, field, 0)
 	for first, last = max(first, history.First), min(last, history.Length); first <= last; {
-		events, err := r.events(s.tables, key, field, first, min(last, first+api.MaxPageEvents-1))
+		events, err := r.events(r.store.tables, key, field, first, min(last, first+api.MaxPageEvents-1))
 		var lacks state.Gap
 		if missing, ok := errors.AsType[*hole](err); ok && r.hasHoles {
 			lacks = state.Gap{First: missing.first, Next: missing.last + 1}
@@ -72,16 +89,16 @@ func (s *Store) tryRemainingEvents(shard uint32, key, field string, first, last 
 	return nil, nil
 }
 
-// MayHaveRecorded reports whether a shard, which may have holes, has a completion record of a client after a seq, or may have dropped one.
-func (s *Store) MayHaveRecorded(shard uint32, client string, after uint64) (_ bool, err error) {
+// HasRecorded reports whether a shard, which may have holes, has a completion record of a client after a seq, and whether it may have dropped one.
+func (s *Store) HasRecorded(shard uint32, client string, after uint64) (has, mayHaveDropped bool, err error) {
 	r, err := s.pinIf(tenancy.hasRemains, shard, func(v *view, slot slot) []*segment { return v.recordsOf(slot, after+1) })
 	if err != nil {
-		return false, err
+		return false, false, err
 	}
 	defer r.finish(&err)
-	if r.keptFrom > after+1 || r.latestInBuffers(client) > after {
-		return true, nil
+	if mayHaveDropped = r.keptFrom > after+1; r.latestInBuffers(client) > after {
+		return true, mayHaveDropped, nil
 	}
 	found, err := r.findOnDisk(s.tables, client, after+1)
-	return found != nil, err
+	return found != nil, mayHaveDropped, err
 }

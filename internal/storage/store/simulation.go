@@ -69,13 +69,18 @@ func (s *Store) Scrub() error {
 
 // MakeHoles harms a simulated store for a test, and closes it. It takes those of a shard's records out of the event files that choose picks.
 func (s *Store) MakeHoles(shard uint32, choose func(key string) bool) error {
+	return s.MakeHolesAt(shard, func(key string, _ uint64) bool { return choose(key) })
+}
+
+// MakeHolesAt is MakeHoles for single stretches, which choose knows by their first positions.
+func (s *Store) MakeHolesAt(shard uint32, choose func(key string, first uint64) bool) error {
 	slot := s.view.shards[shard].slot
 	e := edit{removed: s.view.files.within(slotSpan(slot))}
 	for _, file := range e.removed {
 		w := s.newRunWriter(file.lowest, file.highest, math.MaxInt)
 		c := eventCursor{packCursor: packCursor{source: s.packsOf(file.main, nil, nil)}}
 		for c.next(); c.at.slot != noSlot; c.next() {
-			if c.at.slot != slot || !choose(string(c.at.key)) {
+			if c.at.slot != slot || !choose(string(c.at.key), c.first) {
 				w.moveTo(c.at)
 				w.addStretch(&c.stretch)
 			}

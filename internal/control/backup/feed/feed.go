@@ -44,6 +44,8 @@ const (
 	DropAfter = "drop-after"
 	// WasAhead in its query is the operator's word for how far the lost time was ahead of the wall clocks, in nanoseconds.
 	WasAhead = "was-ahead"
+	// OldEventsChoice in its query is an OldEvents.
+	OldEventsChoice = "old-events"
 )
 
 // Protocol in a query is the verb's peer.Protocol. A node answers no other, except at RecordsPath, as an export is the same in all formats.
@@ -81,7 +83,25 @@ type Hole struct {
 	Field string `json:"field"`
 	First uint64 `json:"first"`
 	Last  uint64 `json:"last"`
+	// InDoubt means that another copy has events at these positions, which may be those of an earlier history of that name.
+	// Client and Seq are then the id of the first.
+	InDoubt bool   `json:"in_doubt,omitempty"`
+	Client  string `json:"client,omitempty"`
+	Seq     uint64 `json:"seq,omitempty"`
 }
+
+// OldEvents is what a recovery does with the events in doubt. While it is empty, no shard that has some is revived.
+type OldEvents string
+
+// These are the operator's choices.
+const (
+	KeepOldEvents OldEvents = "keep"
+	DropOldEvents OldEvents = "drop"
+)
+
+// AskOldEvents ends the refusal of a recovery that needs that choice.
+const AskOldEvents = "an old copy has the events in doubt, but nothing shows whether their histories were deleted and begun again since. " +
+	"Give --old-events keep if clients never do that, or reuse the key of a record that has expired. Otherwise give --old-events drop"
 
 // ImageHead says which state of a shard a snapshot holds.
 type ImageHead struct {

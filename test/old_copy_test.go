@@ -1,0 +1,119 @@
+package test
+
+import (
+	"fmt"
+	"net/url"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/parcelwise/waybill/client"
+	"github.com/parcelwise/waybill/internal/verify/devcluster"
+	"github.com/parcelwise/waybill/internal/verify/effort"
+)
+
+// newForgetfulQueues keeps outcomes, and so the notes of histories' ends, for only seconds.
+func newForgetfulQueues(t *testing.T) queues {
+	effort.SkipUnlessThorough(t)
+	return queuesIn(start(t, devcluster.Config{Shards: queueShards, Window: 10 * time.Second, KeepOutcomes: 15 * time.Second}))
+}
+
+// outlastOutcomes writes to shard 0 until that has forgotten all that has happened so far. It returns the last key.
+func (q queues) outlastOutcomes() (key string) {
+	n1 := q.Node("n1")
+	first := write{Client: "first", Seq: q.settle(n1, "/v1/time", nil).Now, Key: queueKey(0, "counter/"), Ops: []op{add(1)}}
+	require.Equal(q.t, "APPLIED", q.write(n1, first).Outcome)
+	for i := 0; q.write(n1, first).Outcome == "APPLIED"; i++ {
+		key = queueKey(0, fmt.Sprint("later/", i, "/"))
+		q.add(key)
+		time.Sleep(time.Second)
+	}
+	return key
+}
+
+func (q queues) history(key string) (texts []string) {
+	for _, event := range q.settle(q.Node("n1"), "/v1/history?field=history&key="+url.QueryEscape(key), nil).Events {
+		texts = append(texts, event.Event)
+	}
+	return texts
+}
+
+// Both runs leave the nodes with the same evidence, so each needs the operator's word.
+func TestARecoveryAsksAboutTheEventsOfAnOldCopy(t *testing.T) {
+	t.Parallel()
+	for choice, renew := range map[string]bool{"keep": false, "drop": true} {
+		t.Run(choice, func(t *testing.T) {
+			q, key := newForgetfulQueues(t), queueKey(0, "harmed/")
+			q.leaveBehind("harmed/", func() string {
+				if renew {
+					_, err := q.hub.Write(t.Context(), key, client.Delete("history"))
+					require.NoError(t, err)
+					q.add(key)
+				}
+				return q.outlastOutcomes()
+			})
+			q.awaitStatus("1 of 4 shards are damaged on n1,n2")
+			listing := fmt.Sprintf("shard 0: in doubt: key %q, field \"history\", events 1 to 1", key)
+			require.Contains(t, begin(t, nil, "shard", "recover", q.addr()).succeeds(), listing)
+			begin(t, nil, "shard", "recover", "--accept-loss", q.addr()).fails("--old-events keep")
+
+			begin(t, nil, "shard", "recover", "--accept-loss", "--old-events", choice, q.addr()).succeeds()
+			if renew {
+				delete(q.events, key)
+				require.Equal(t, "TRIMMED", q.settle(q.Node("n3"), "/v1/history?field=history&key="+key, nil).Cause)
+			}
+			q.requireEveryReplicaWhole()
+		})
+	}
+}
+
+func TestAnEventThatBothHaveShowsWhoseHistoryAnOldCopyHas(t *testing.T) {
+	q := newForgetfulQueues(t)
+	same, renewed := queueKey(0, "harmed/"), queueKey(0, "harmed/renewed/")
+	saved := func(key string, nodes ...*devcluster.Node) string {
+		q.add(key)
+		for _, node := range nodes {
+			q.await("a checkpoint", func() bool {
+				found, _ := inStore(t, node, q.events[key])
+				return found && q.metric(node, "store_buffered_bytes") == 0
+			})
+		}
+		return q.events[key]
+	}
+	q.add(renewed)
+	q.add(renewed)
+	texts := []string{q.events[same]}
+	texts = append(texts, saved(same, q.Nodes()...))
+	q.leaveBehind("harmed/", func() string {
+		_, err := q.hub.Write(t.Context(), renewed, client.Delete("history"))
+		require.NoError(t, err)
+		saved(renewed, q.Nodes()[:2]...)
+		q.add(renewed)
+		return q.outlastOutcomes()
+	})
+	q.awaitStatus("1 of 4 shards are damaged on n1,n2")
+	delete(q.events, same)
+	q.recoverAllBut(0, renewed)
+	require.Equal(t, texts, q.history(same))
+}
+
+func TestAFormerMemberFillsTheHolesOfThePresentOnes(t *testing.T) {
+	effort.SkipUnlessThorough(t)
+	c := start(t, devcluster.Config{Nodes: 4, Shards: queueShards})
+	for shard := range queueShards {
+		begin(t, nil, "shard", "move", fmt.Sprint(shard), "--to", "n1,n2,n3", c.addr()).succeeds()
+	}
+	q, former, newest := queuesIn(c), c.Node("n3"), c.Node("n4")
+	require.NoError(t, former.Stop())
+	begin(t, nil, "shard", "move", "0", "--to", "n1,n2,n4", c.addr()).succeeds()
+	q.add(queueKey(0, "later/"))
+	require.NoError(t, newest.Stop())
+	require.NoError(t, os.RemoveAll(filepath.Join(newest.Dir, "data")))
+	q.makeHoles(q.Node("n1"), 0)
+	q.makeHoles(q.Node("n2"), 0)
+	q.restartAll()
+	q.requireEveryReplicaWhole()
+}
