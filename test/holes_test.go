@@ -42,7 +42,7 @@ func queuesIn(c cluster) queues {
 		q.add(queueKey(shard, "harmed/"))
 		q.add(queueKey(shard, "spared/"))
 	}
-	for _, node := range q.Nodes()[:3] {
+	for _, node := range q.Nodes()[:min(3, len(q.Nodes()))] {
 		q.await("a checkpoint", func() bool {
 			for _, text := range q.events {
 				if found, _ := inStore(t, node, text); !found {
@@ -164,7 +164,6 @@ func TestAShardWithHolesInEveryCopyStopsNoOtherAndIsRecovered(t *testing.T) {
 	require.Equal(t, []string{"TRIMMED", "2"}, []string{refusal.Cause, refusal.Position})
 }
 
-// An old node that is asked for a shard with a hole sets all its data aside, which leaves n3 alone with the first upgraded node.
 func TestAHarmedClusterMendsItselfInARollingUpgrade(t *testing.T) {
 	effort.SkipUnlessThorough(t)
 	t.Parallel()
@@ -180,6 +179,65 @@ func TestAHarmedClusterMendsItselfInARollingUpgrade(t *testing.T) {
 		node.Argv[0] = binary
 		q.restart(node)
 	}
+	q.requireEveryReplicaWhole()
+	q.requireNothingSetAside()
+}
+
+// An old node that is asked for a shard with a hole sets all its data aside. Each node has the only sound copy of some shard.
+func TestAnUpgradeSetsNoHarmedNodeAside(t *testing.T) {
+	effort.SkipUnlessThorough(t)
+	t.Parallel()
+	q := newQueues(t, buildCommit(t, releaseWithHoles))
+	for i, shards := range [][]uint32{{1, 2, 3}, {0, 2}, {0, 1}} {
+		q.makeHoles(q.Nodes()[i], shards...)
+		q.restart(q.Nodes()[i])
+	}
+	for i, node := range q.Nodes() {
+		for shard := range uint32(queueShards) {
+			q.add(queueKey(shard, fmt.Sprint("later/", i, "/")))
+		}
+		q.awaitStatus("healthy")
+		require.NoError(t, node.Stop())
+		node.Argv[0] = binary
+		q.restart(node)
+		q.requireNothingSetAside()
+	}
+	for _, node := range q.Nodes() {
+		q.awaitLogged(node, "replacing the shards that lack events")
+	}
+	q.requireEveryReplicaWhole()
+	q.requireNothingSetAside()
+}
+
+// The owner must not leave a new disk waiting until the upgrade has ended.
+func TestAHarmedOwnerThatMustSendACopyIsMendedAtOnce(t *testing.T) {
+	effort.SkipUnlessThorough(t)
+	t.Parallel()
+	q := newQueues(t, buildCommit(t, releaseWithHoles))
+	n1, n2 := q.Node("n1"), q.Node("n2")
+	q.makeHoles(n1, 0, 1, 2, 3)
+	n1.Argv[0] = binary
+	q.restart(n1)
+	begin(t, nil, "shard", "move", "0", "--to", "n1,n2,n3", q.addr()).succeeds()
+	require.NoError(t, n2.Stop())
+	require.NoError(t, os.RemoveAll(filepath.Join(n2.Dir, "data")))
+	q.restart(n2)
+	q.awaitStatus("healthy")
+	key := queueKey(0, "harmed/")
+	for _, node := range q.Nodes() {
+		require.Equal(t, q.events[key], q.settle(node, "/v1/history?field=history&max_stale=60s&key="+key, nil).Events[0].Event)
+	}
+	q.requireNothingSetAside()
+}
+
+func TestALoneReplicaWithHolesStopsAndIsRecovered(t *testing.T) {
+	effort.SkipUnlessThorough(t)
+	q := queuesIn(start(t, devcluster.Config{Nodes: 1, Shards: queueShards}))
+	q.makeHoles(q.Node("n1"), 2)
+	q.restartAll()
+	q.awaitStatus("1 of 4 shards have no sound copy left, such as shard 2")
+	begin(t, nil, "shard", "recover", "--accept-loss", q.addr()).succeeds()
+	delete(q.events, queueKey(2, "harmed/"))
 	q.requireEveryReplicaWhole()
 }
 

@@ -131,7 +131,7 @@ func (n *Node) publishStatus() {
 	pressure := n.core.Pressure()
 	was := *n.status.Load()
 	is := status{ready: n.core.Ready(), overloaded: pressure.Overloaded, room: pressure.Room, slow: n.core.Slow()}
-	if is.ready == nil && !n.store.Checked() {
+	if is.ready == nil && !n.checked() {
 		// Whoever waits for this node may take another away next. A load balancer need not wait, as this may take hours.
 		is.ready = errChecking
 	} else if is.ready == cluster.ErrRetired && !n.catalog.Map().Retired {

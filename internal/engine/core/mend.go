@@ -10,6 +10,14 @@ import (
 
 // A lost replica may get a snapshot that is behind it (shard/lost.go). Its node must then add the missing entries before ReceiveSnapshot.
 
+// Lose takes a running replica out of service, until a snapshot mends it.
+func (c *Core) Lose(id uint32) {
+	if s := c.slots[id]; s.replica != nil && !s.replica.Lost() {
+		s.flushedReplica().Lose()
+		s.touch()
+	}
+}
+
 // LostAhead returns the summary of this node's replica, if that is lost and has applied more of the same history than a snapshot has.
 func (c *Core) LostAhead(snapshot shard.Summary) (own *shard.Summary) {
 	r := c.slots[snapshot.Shard].replica

@@ -22,8 +22,19 @@ import (
 // as for any other, and mend its replica meanwhile. Each applies as much of its own log as the lost one has.
 // If no other disk is bad, one of them then has all that, and the mending needs no long log.
 
-// Lose tells a replica that has just started that its applied state is not whole.
-func (r *Replica) Lose() { r.doubt.lost = true }
+// Lose tells a replica that its applied state is not whole.
+func (r *Replica) Lose() {
+	if term := r.raft.Term(); r.raft.Leads() {
+		for _, node := range r.roster.peerNodes() {
+			r.roster.tell(node, wire.Message{Kind: wire.LeadsNot, Term: term})
+		}
+		r.leader.ownership.resign()
+		r.raft.MoveToTerm(term + 1) // A lone voter steps down for nothing less.
+	} else {
+		r.Retire()
+	}
+	r.doubt.lost = true
+}
 
 // Lost reports whether the replica waits for a snapshot after Lose.
 func (r *Replica) Lost() bool { return !r.raft.OnFastPath() && r.doubt.lost }

@@ -3,9 +3,11 @@ package store
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 
+	"github.com/parcelwise/waybill/internal/base/durable"
 	"github.com/parcelwise/waybill/internal/storage/state"
 )
 
@@ -15,6 +17,8 @@ import (
 // A hole costs only its shard. Whoever meets one creates an empty file that names the slot, and the store fails.
 // The next Open reports the shard as lost, so that it is copied from another replica. Unlike a shard with a bad block,
 // it still has all its heads and completion records, and so a forced recovery can take it if no replica is whole.
+//
+// Only the scrub can go on after a hole. It leaves the choice of when to give that shard up to Config.OnHoles.
 type hole struct {
 	slot        slot
 	first, last uint64
@@ -25,7 +29,10 @@ const HoleMessage = "an event file lacks events that the tree points to"
 
 func (h *hole) Error() string { return fmt.Sprintf("%s, in slot %d", HoleMessage, h.slot) }
 
-const holesInSlot = "holes-in-slot-%d"
+const (
+	holesInSlot  = "holes-in-slot-%d"
+	holesWarning = "the store lacks events of some shards, so those will be copied from other nodes"
+)
 
 // noteHoles marks the shards that such files name, in a view that is not yet in use. It returns the files whose slots have gone.
 func (s *Store) noteHoles(names []string) (stale []string) {
@@ -39,12 +46,12 @@ func (s *Store) noteHoles(names []string) (stale []string) {
 	var harmed []uint32
 	for shard, t := range s.view.shards {
 		if at := slices.Index(stale, fmt.Sprintf(holesInSlot, t.slot)); at >= 0 {
-			t.hasHoles = true
+			t.hasHoles, t.givenUp = true, true
 			s.view.shards[shard], harmed, stale = t, append(harmed, shard), slices.Delete(stale, at, at+1)
 		}
 	}
 	if slices.Sort(harmed); len(harmed) > 0 {
-		s.log.Warn("the store lacks events of some shards, so those will be copied from other nodes", "shards", harmed)
+		s.log.Warn(holesWarning, "shards", harmed)
 	}
 	return stale
 }
@@ -52,7 +59,7 @@ func (s *Store) noteHoles(names []string) (stale []string) {
 // Damaged returns in order the shards that wait to be replaced.
 func (s *Store) Damaged() (shards []uint32) {
 	for shard, t := range s.current().shards {
-		if !t.isWhole() {
+		if t.awaitsReplacement() {
 			shards = append(shards, shard)
 		}
 	}
@@ -60,10 +67,63 @@ func (s *Store) Damaged() (shards []uint32) {
 	return shards
 }
 
-// LacksOnlyEvents reports whether a shard has holes, and no other damage.
+// LacksOnlyEvents reports whether a shard was given up for its holes, and has no other damage.
 func (s *Store) LacksOnlyEvents(shard uint32) bool {
 	t := s.current().shards[shard]
-	return t.hasHoles && !t.lost
+	return t.givenUp && !t.lost
+}
+
+// InUseWithHoles returns in order the shards that are known to have holes, and have not been given up.
+func (s *Store) InUseWithHoles() (shards []uint32) {
+	for shard, t := range s.current().shards {
+		if t.hasHoles && !t.awaitsReplacement() {
+			shards = append(shards, shard)
+		}
+	}
+	slices.Sort(shards)
+	return shards
+}
+
+// GiveUp makes those of some shards that have holes wait for their replacement, also after a restart. Reads that are under way go on.
+func (s *Store) GiveUp(shards []uint32) error {
+	return s.exclusively(func() error {
+		e := edit{shards: map[uint32]tenancy{}}
+		for _, shard := range shards {
+			if t := s.view.shards[shard]; t.hasHoles {
+				if err := s.createEmpty(fmt.Sprintf(holesInSlot, t.slot)); err != nil {
+					return err
+				}
+				t.givenUp = true
+				e.shards[shard] = t
+			}
+		}
+		if err := durable.SyncOn(s.fs, s.dir); err != nil {
+			return err
+		}
+		return s.commit(&e)
+	})
+}
+
+// bearHoles notes that some slots have holes, so that sweeps and later searches pass over them.
+func (s *Store) bearHoles(slots []slot) error {
+	e := edit{shards: map[uint32]tenancy{}}
+	err := s.exclusively(func() error {
+		for shard, t := range s.view.shards {
+			if t.hasHoles = true; anyBetween(slots, t.slot, t.slot) {
+				e.shards[shard] = t
+			}
+		}
+		return s.commit(&e)
+	})
+	if err != nil {
+		return err
+	}
+	harmed := slices.Sorted(maps.Keys(e.shards))
+	s.log.Warn(holesWarning, "shards", harmed, "cause", HoleMessage)
+	for _, shard := range harmed {
+		s.onHoles(shard, false)
+	}
+	return nil
 }
 
 // A holeVisitor is told of holes in the order of their records.
@@ -116,6 +176,8 @@ func (s *Store) searchForHoles(readers int, newThrottle func() *throttle) error 
 	harmed := slices.DeleteFunc(s.current().wholeSlots(), func(slot slot) bool { return found[slot] == nil })
 	if err != nil || len(harmed) == 0 {
 		return err
+	} else if s.onHoles != nil {
+		return s.bearHoles(harmed)
 	}
 	for _, slot := range harmed[1:] {
 		if err := s.createEmpty(fmt.Sprintf(holesInSlot, slot)); err != nil {

@@ -61,6 +61,33 @@ func TestOneScrubFindsAllShardsWithHoles(t *testing.T) {
 	require.NoError(t, d.Scrub())
 }
 
+func TestAShardWithHolesCanStayInUseUntilItIsGivenUp(t *testing.T) {
+	t.Parallel()
+	d, disk := spoiltDepot(t)
+	told := map[uint32]bool{}
+	d.onHoles = func(shard uint32, needed bool) { told[shard] = needed }
+	require.NoError(t, d.Scrub())
+	require.Equal(t, map[uint32]bool{0: false, 1: false}, told)
+
+	d.scan(0, 60)
+	d.erase(6)
+	d.scan(10, 60)
+	tidyFully(t, d.Store)
+	require.NotZero(t, d.Tidied().Sweeps)
+	page, err := d.Events(0, d.keys[3], "history", 3, 4)
+	require.NoError(t, err)
+	require.Len(t, page, 2)
+	_, err = export(d, 1)
+	require.ErrorContains(t, err, "lacks events")
+	require.Equal(t, map[uint32]bool{0: false, 1: true}, told)
+	require.Empty(t, d.Damaged())
+
+	require.NoError(t, d.GiveUp([]uint32{1, 2}))
+	require.Equal(t, []uint32{0}, d.InUseWithHoles())
+	require.True(t, d.LacksOnlyEvents(1))
+	require.Equal(t, []uint32{1}, d.reopen(disk))
+}
+
 func TestAReadThatMeetsAHoleCostsOnlyItsShard(t *testing.T) {
 	t.Parallel()
 	d, disk := spoiltDepot(t)

@@ -43,6 +43,9 @@ type Config struct {
 	// OnFailure is called once, on its own goroutine, when the store cannot go
 	// on. From then on its methods return that error.
 	OnFailure func(error)
+	// OnHoles, if set, is told of each shard in which the scrub finds holes. The store then does not fail, and the shard stays
+	// in use until GiveUp. It is told again, with needed set, when that shard can't be exported. It must not wait.
+	OnHoles func(shard uint32, needed bool)
 	// Late, if set, reports whether calls are waiting for processors just now. Merges then rest, as far as they have time to.
 	Late func() bool
 	// Pace, if set, is told how long background work has just run, and waits until it may go on.
@@ -72,6 +75,7 @@ type Store struct {
 	usage      func() (vfs.DiskUsage, error)
 	compress   func() bool
 	askFormats func() cluster.Formats
+	onHoles    func(shard uint32, needed bool)
 
 	// writing is held by whoever commits or chooses a chore. It is taken before mu.
 	writing  sync.Mutex
@@ -152,6 +156,7 @@ func newStore(config Config) *Store {
 		usage:      config.Usage,
 		compress:   config.Compress,
 		askFormats: config.Formats,
+		onHoles:    config.OnHoles,
 		view:       &view{},
 		frozen:     newTape(),
 		wake:       make(chan struct{}, 1),

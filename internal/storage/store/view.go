@@ -25,8 +25,9 @@ type tenancy struct {
 	slot slot
 	// lost means that some of the slot's packs are missing: see salvage.go.
 	lost bool
-	// hasHoles means that some of its pointers find no events: see holes.go. It is not in the manifest.
-	hasHoles bool
+	// hasHoles means that some of its pointers find no events, and givenUp that it is to be replaced for that: see holes.go.
+	// Neither is in the manifest.
+	hasHoles, givenUp bool
 
 	summarized bool
 	keptFrom   uint64
@@ -34,6 +35,8 @@ type tenancy struct {
 }
 
 func (t tenancy) isWhole() bool { return !t.lost && !t.hasHoles }
+
+func (t tenancy) awaitsReplacement() bool { return t.lost || t.givenUp }
 
 func (t tenancy) with(summary state.Summary) tenancy {
 	t.summarized, t.keptFrom, t.summary = true, summary.KeptFrom, string(summary.Data)
@@ -48,7 +51,13 @@ func (v *view) with(e *edit) *view {
 	}
 	if len(e.shards) > 0 {
 		next.shards = maps.Clone(v.shards)
-		maps.Copy(next.shards, e.shards)
+		for shard, t := range e.shards {
+			// A checkpoint's tenancies are from when it began.
+			if was := v.shards[shard]; was.slot == t.slot {
+				t.hasHoles, t.givenUp = t.hasHoles || was.hasHoles, t.givenUp || was.givenUp
+			}
+			next.shards[shard] = t
+		}
 	}
 	on := func(level int, segments []*segment) []*segment {
 		return those(segments, func(s *segment) bool { return s.level == level })
@@ -138,7 +147,7 @@ func (v *view) checkpoint() state.Checkpoint {
 	for _, shard := range slices.Sorted(maps.Keys(v.shards)) {
 		if t := v.shards[shard]; t.summarized {
 			data := append([]byte(nil), t.summary...)
-			c.Summaries = append(c.Summaries, state.Summary{Shard: shard, KeptFrom: t.keptFrom, Data: data, Lost: !t.isWhole()})
+			c.Summaries = append(c.Summaries, state.Summary{Shard: shard, KeptFrom: t.keptFrom, Data: data, Lost: t.awaitsReplacement()})
 		}
 	}
 	return c
@@ -165,12 +174,7 @@ type reading struct {
 
 // readByCursors is read for those who use cursors. Those pass over damage to slots that are out of use, and the shard may leave meanwhile.
 func (s *Store) readByCursors(shard uint32, choose func(*view, slot) []*segment) (reading, error) {
-	return s.pinIf(tenancy.isWhole, shard, choose)
-}
-
-// pinIf is readByCursors for a reader that has its own test of whether the shard will do.
-func (s *Store) pinIf(usable func(tenancy) bool, shard uint32, choose func(*view, slot) []*segment) (reading, error) {
-	r, err := s.readIf(usable, nil, shard, func(v *view, slot slot) []*segment {
+	r, err := s.read(shard, func(v *view, slot slot) []*segment {
 		s.slots.pin(slot)
 		return choose(v, slot)
 	})
@@ -184,18 +188,14 @@ func (s *Store) read(shard uint32, choose func(*view, slot) []*segment) (reading
 }
 
 // readInto is read, given room for the backlogs.
-func (s *Store) readInto(backlogs []backlog, shard uint32, choose func(*view, slot) []*segment) (reading, error) {
-	return s.readIf(tenancy.isWhole, backlogs, shard, choose)
-}
-
-func (s *Store) readIf(usable func(tenancy) bool, backlogs []backlog, shard uint32, choose func(*view, slot) []*segment) (r reading, err error) {
+func (s *Store) readInto(backlogs []backlog, shard uint32, choose func(*view, slot) []*segment) (r reading, err error) {
 	r.store, r.backlogs = s, backlogs
 	if err := s.failure.check(); err != nil {
 		return r, err
 	}
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	if r.tenancy = s.view.shards[shard]; !usable(r.tenancy) {
+	if r.tenancy = s.view.shards[shard]; r.lost {
 		return r, damaged("shard %d has lost some of its data", shard)
 	}
 	for _, tape := range []*tape{s.active.Load(), s.frozen} {
