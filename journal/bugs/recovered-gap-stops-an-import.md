@@ -1,6 +1,6 @@
 # recovered-gap-stops-an-import
 
-**State.** Open. Nothing is lost, and the refusal names the line.
+**State.** Fixed. No release had it.
 
 **Found by** an independent test of the fixes to the store.
 
@@ -8,6 +8,11 @@
 
 **Cause.** A piece of an import has consecutive events, up to the history's length.
 
-**To try.** Let the export mark each gap, and let a piece skip marked positions. Nodes must understand that, so it needs format 10.
+**Fix.** An export lists each gap after a history's first event as `lost`. A piece has such a gap among its events, and the owner logs it as a patch that only raises the history's length.
+A gap that is not listed is still refused, as the file may have been cut by hand. So an older export must be made again.
 
-**Test.** `test/known/recovered-gap-stops-an-import` is expected to fail.
+We thought that this needed format 10. But followers only store effects, and 1.4.0 can already read a history with a gap. An owner of 1.4.0 refuses the piece as malformed, and the import can be run again after the upgrade.
+
+**Cost.** Nothing for a history without gaps.
+
+**Tests.** `TestAHistoryWithLostEventsIsExportedAndImported` on real nodes, and `TestGapsSurviveSplitsAndTrims` in `model/record`.

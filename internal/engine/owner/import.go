@@ -168,6 +168,12 @@ func (o *Owner) takePiece(p *record.Piece, h *head, mark *api.ImportMark) {
 			continue
 		}
 		for _, event := range history.Events[had:] {
+			if event.IsGap() {
+				var w entry.Write
+				o.change(h, record.Skip(h.latest, history, &event, o.applied.Lineage), &w)
+				o.add(&w)
+				continue
+			}
 			w := entry.Write{Client: event.Client, Seq: event.Seq}
 			if w.Seq == 0 {
 				w.Seq = times.Time

@@ -53,7 +53,7 @@ func (p *Piece) appendHead(buf []byte, skipped uint64, fieldOf func(*PieceHistor
 func (h *PieceHistory) Awaited(head []byte) (had int, awaited bool) {
 	f := decodeField(head, h.Field)
 	if next := uint64(f.number) + 1; h.Digest != 0 && f.notes.importing == h.Digest && next >= h.First {
-		return int(min(next-h.First, uint64(len(h.Events)))), true
+		return len(h.Events) - len(h.from(next)), true
 	}
 	return 0, false
 }
@@ -78,6 +78,16 @@ func (e *Evaluator) Import(head []byte, h *PieceHistory, text []byte, now *entry
 	return effect, e.importOps
 }
 
+// Skip returns the effect that takes a history which is being imported past a gap.
+func Skip(head []byte, h *PieceHistory, gap *PieceEvent, lineage uint64) *Effect {
+	f := decodeField(head, h.Field)
+	f.inherit(lineage)
+	if f.number += int64(gap.positions()); uint64(f.number) == h.Length {
+		f.notes.importing = 0
+	}
+	return &Effect{Patch: appendFields(append(keepExpiry(nil, head), patchMark), []field{f})}
+}
+
 // Apply changes a whole record by the packed operations of a write, as a shard would at a cluster time. The piece
 // is left with no field if the record is gone, and as it was if a condition fails. It goes on sharing the bytes of ops.
 func (p *Piece) Apply(ops []byte, client string, seq, now uint64) error {
@@ -95,7 +105,7 @@ func (p *Piece) Apply(ops []byte, client string, seq, now uint64) error {
 		case entry.All:
 			h.First, h.Events = 1, nil
 		default:
-			h.First, h.Events = before, h.Events[min(before-h.First, uint64(len(h.Events))):]
+			h.First, h.Events = before, h.from(before)
 		}
 	}
 	head = effect.ApplyTo(head)

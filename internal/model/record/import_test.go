@@ -68,3 +68,32 @@ func TestAQueuedWriteAppliesToAWholeRecord(t *testing.T) {
 	require.NoError(t, apply(remove("a"), remove("b"), remove("cents"), remove("state")))
 	require.Equal(t, &Piece{Key: []byte("parcel"), Begins: true}, p)
 }
+
+func TestGapsSurviveSplitsAndTrims(t *testing.T) {
+	withGaps := func() *Piece {
+		p := wholeRecord(3)
+		h := &p.Histories[0]
+		h.Events, h.Length = []PieceEvent{h.Events[0], Gap(5), h.Events[1], h.Events[2], Gap(2)}, 13
+		return p
+	}
+	var joined *Piece
+	withGaps().Split(1, func(p *Piece) {
+		next := new(Piece)
+		require.NoError(t, next.Decode(p.Append(nil)))
+		require.NoError(t, next.Check(api.MinSeq))
+		if next.Begins {
+			joined = next
+		} else {
+			joined.Join(next)
+		}
+	})
+	require.Equal(t, withGaps().Append(nil), joined.Append(nil))
+
+	p := withGaps()
+	require.NoError(t, p.Apply(operation.Pack(nil, &api.Op{Op: &api.Op_Trim{Trim: &api.Trim{Field: "a", Before: 8}}}), "driver", api.MinSeq, api.MinSeq))
+	require.Equal(t, append([]PieceEvent{Gap(2)}, withGaps().Histories[0].Events[2:]...), p.Histories[0].Events)
+	require.NoError(t, p.Check(api.MinSeq))
+
+	p.Histories[0].Events[0] = Gap(3)
+	require.ErrorContains(t, p.Check(api.MinSeq), "has the length 13")
+}

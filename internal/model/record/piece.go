@@ -40,7 +40,7 @@ type PieceCounter struct {
 // PieceState is a state of a Piece.
 type PieceState struct{ Field, State []byte }
 
-// PieceHistory has consecutive events of a history, from the position First on.
+// PieceHistory has consecutive events and gaps of a history, from the position First on.
 type PieceHistory struct {
 	Field []byte
 	// Length is that of the whole history. Digest is a hash of all its events, or 0 if the record's first piece has them all.
@@ -52,6 +52,21 @@ type PieceHistory struct {
 type PieceEvent struct {
 	Client, Text []byte
 	Seq          uint64
+}
+
+// Gap stands among the events for some that a forced recovery has given up. It has no client, so an older owner refuses it.
+func Gap(positions uint64) PieceEvent { return PieceEvent{Seq: positions} }
+
+// IsGap reports whether e is from Gap.
+func (e *PieceEvent) IsGap() bool {
+	return len(e.Client) == 0 && len(e.Text) == 0 && 0 < e.Seq && e.Seq < api.MinSeq
+}
+
+func (e *PieceEvent) positions() uint64 {
+	if e.IsGap() {
+		return e.Seq
+	}
+	return 1
 }
 
 // Append appends the piece's encoding.
@@ -148,12 +163,18 @@ func (p *Piece) Check(now uint64) error {
 }
 
 func (h *PieceHistory) check(now uint64) error {
-	end := h.First + uint64(len(h.Events))
+	end := h.First
+	for i := 0; i < len(h.Events) && end <= maxPosition+1; i++ { // The sum must not overflow.
+		end += h.Events[i].positions()
+	}
 	if h.First == 0 || h.Length == 0 || max(h.First, h.Length) > maxPosition || end > h.Length+1 || end <= h.Length && h.Digest == 0 {
 		return fmt.Errorf("the history %q has the length %d, and %d events from position %d on", h.Field, h.Length, len(h.Events), h.First)
 	}
-	for i := range h.Events {
+	for i, position := 0, h.First; i < len(h.Events); i, position = i+1, position+h.Events[i].positions() {
 		e := &h.Events[i]
+		if e.IsGap() {
+			continue
+		}
 		err := cmp.Or(checkName("the client", e.Client, api.MaxClientSize), checkText("the text", e.Text, api.MaxEventSize))
 		if e.Seq > now {
 			err = fmt.Errorf("the seq %d %w", e.Seq, ErrSeqAhead)
@@ -161,7 +182,7 @@ func (h *PieceHistory) check(now uint64) error {
 			err = fmt.Errorf("the seq %d is not a time since 2020, in microseconds since 1970", e.Seq)
 		}
 		if err != nil {
-			return fmt.Errorf("event %d of %q: %w", h.First+uint64(i), h.Field, err)
+			return fmt.Errorf("event %d of %q: %w", position, h.Field, err)
 		}
 	}
 	return nil
@@ -234,7 +255,7 @@ func (p *Piece) Split(most int, visit func(*Piece)) {
 	visit(&first)
 	for i, h := range first.Histories {
 		for rest := p.Histories[i].Events[len(h.Events):]; len(rest) > 0; rest = rest[len(h.Events):] {
-			h.First, h.Events = h.First+uint64(len(h.Events)), rest
+			h.First, h.Events = h.end()+1, rest
 			room = most - p.fieldsWeight()
 			h.Events = rest[:max(p.eventsWithin(&h, &room), 1)]
 			visit(&Piece{Key: p.Key, Histories: []PieceHistory{h}})
@@ -273,8 +294,25 @@ func (p *Piece) Join(next *Piece) {
 	}
 }
 
-// end is the position of the last event that the piece has.
-func (h *PieceHistory) end() uint64 { return h.First + uint64(len(h.Events)) - 1 }
+// end is the last position that the piece has.
+func (h *PieceHistory) end() uint64 {
+	next := h.First
+	for i := range h.Events {
+		next += h.Events[i].positions()
+	}
+	return next - 1
+}
+
+// from returns the events from a position on. That may be within a gap.
+func (h *PieceHistory) from(position uint64) []PieceEvent {
+	rest, next := h.Events, h.First
+	for ; len(rest) > 0 && next < position; rest = rest[1:] {
+		if next += rest[0].positions(); next > position {
+			return append([]PieceEvent{Gap(next - position)}, rest[1:]...)
+		}
+	}
+	return rest
+}
 
 // History returns the named history, and adds an empty one if need be.
 func (p *Piece) History(field []byte) *PieceHistory {

@@ -51,6 +51,11 @@ type page struct {
 		Client   string         `json:"client"`
 		Seq      number[uint64] `json:"seq"`
 	} `json:"events"`
+	// Lost has in order the gaps that a forced recovery has left.
+	Lost []struct {
+		First number[uint64] `json:"first"`
+		Last  number[uint64] `json:"last"`
+	} `json:"lost"`
 }
 
 type digest struct {
@@ -205,16 +210,25 @@ func (l *line) fill(p *record.Piece) error {
 func (l *line) history(field string) (record.PieceHistory, error) {
 	events, length := l.Events[field].Events, l.Histories[field].value
 	count := uint64(len(events))
-	h := record.PieceHistory{Field: codec.View(field), First: max(length, count) + 1 - count, Events: make([]record.PieceEvent, count)}
-	for i, e := range events {
-		if position := e.Position.value; i == 0 && position != 0 {
-			h.First = position
-		} else if next := h.First + uint64(i); position != 0 && position != next {
+	h := record.PieceHistory{Field: codec.View(field), First: max(length, count) + 1 - count, Events: make([]record.PieceEvent, 0, count)}
+	if count > 0 && events[0].Position.value != 0 {
+		h.First = events[0].Position.value
+	}
+	next, lost := h.First, l.Events[field].Lost
+	for _, e := range events {
+		if position := e.Position.value; position != 0 && position != next {
 			return h, fmt.Errorf("the history %q has the position %d where %d is due", field, position, next)
 		}
-		h.Events[i] = record.PieceEvent{Client: codec.View(cmp.Or(e.Client, Client)), Seq: e.Seq.value, Text: codec.View(e.Event)}
+		h.Events = append(h.Events, record.PieceEvent{Client: codec.View(cmp.Or(e.Client, Client)), Seq: e.Seq.value, Text: codec.View(e.Event)})
+		if next++; len(lost) > 0 && lost[0].First.value == next && lost[0].Last.value >= next {
+			h.Events = append(h.Events, record.Gap(lost[0].Last.value+1-next))
+			next, lost = lost[0].Last.value+1, lost[1:]
+		}
 	}
-	h.Length = cmp.Or(length, h.First+count-1)
+	if len(lost) > 0 {
+		return h, fmt.Errorf("the history %q lists the positions %d to %d as lost, and that is no gap after one of its events", field, lost[0].First.value, lost[0].Last.value)
+	}
+	h.Length = cmp.Or(length, next-1)
 	if h.Digest = l.Unfinished[field].Digest; h.Digest != 0 {
 		h.Length++ // The whole length is unknown, and any greater one keeps the history open for the import that knows it.
 	}
