@@ -58,6 +58,8 @@ type survey struct {
 	landings []span
 	// sweepable are the event files that no unfinished merge reads or has made.
 	sweepable eventFiles
+	// pausesMerges is set while no runs of event files may be merged.
+	pausesMerges bool
 	// idle is set if there are next to no writes, and atPeak if there are very many.
 	idle, atPeak bool
 	// turnsOver is set if events have lately died at least half as fast as they came.

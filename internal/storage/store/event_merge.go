@@ -25,6 +25,8 @@ func (v *survey) planEventMerges() {
 	var others [][]eventFiles
 	saved, staged := v.files.splitOffStaged()
 	runs := saved.runs()
+	// Where a bad pack is passed over, a dead event of an older run could take the place of the live one.
+	v.pausesMerges = len(v.slotsLostOnlyInFiles()) > 0
 	for i := len(runs) - 1; i > 0; i-- {
 		merged := runs[i]
 		if first, _ := slices.BinarySearchFunc(runs[:i], merged[0].lowest, func(run eventFiles, origin uint64) int {
@@ -43,7 +45,7 @@ func (v *survey) planEventMerges() {
 
 // addStep has the next step of a merge done, which begins at a record.
 func (v *survey) addStep(inputs []*segment, lowest, highest uint64, from point) {
-	if !slices.ContainsFunc(inputs, (*segment).taken) {
+	if !v.pausesMerges && !slices.ContainsFunc(inputs, (*segment).taken) {
 		v.add(inputs, eventsLevel, min(v.sizes.bottomSegment(), v.sizes.mergeStep()))
 		step := v.chores[len(v.chores)-1]
 		step.start, step.lowest, step.highest = from, lowest, highest

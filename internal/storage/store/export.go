@@ -27,7 +27,7 @@ type snapshot struct {
 
 // Export implements state.Store. To refuse a shard that is known to have holes does not make the store fail.
 func (s *Store) Export(shard uint32) state.Snapshot {
-	pinned := s.export(shard)
+	pinned := s.exportIf(tenancy.isReadable, shard)
 	if pinned.err == nil && pinned.hasHoles {
 		if pinned.err = fmt.Errorf("this copy of shard %d lacks events, and will be replaced", shard); s.onHoles != nil {
 			s.onHoles(shard, true)
@@ -38,13 +38,13 @@ func (s *Store) Export(shard uint32) state.Snapshot {
 
 // ExportRemains is Export, but also takes a shard that is known to have holes. It leaves out the events that fill does not give.
 func (s *Store) ExportRemains(shard uint32, fill Filler) state.Snapshot {
-	pinned := s.export(shard)
+	pinned := s.exportIf(tenancy.hasRemains, shard)
 	pinned.fill = fill
 	return pinned
 }
 
-func (s *Store) export(shard uint32) *snapshot {
-	r, err := s.readByCursors(shard, func(v *view, slot slot) []*segment {
+func (s *Store) exportIf(usable func(tenancy) bool, shard uint32) *snapshot {
+	r, err := s.pinIf(usable, shard, func(v *view, slot slot) []*segment {
 		return slices.Concat(v.ofSlot(slot), v.recordsOf(slot, 0), v.files.within(slotSpan(slot)))
 	})
 	pinned := &snapshot{reading: r, err: err}

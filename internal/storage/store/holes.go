@@ -67,10 +67,10 @@ func (s *Store) Damaged() (shards []uint32) {
 	return shards
 }
 
-// LacksOnlyEvents reports whether a shard was given up for its holes, and has no other damage.
+// LacksOnlyEvents reports whether a shard waits to be replaced, and lacks nothing but events.
 func (s *Store) LacksOnlyEvents(shard uint32) bool {
 	t := s.current().shards[shard]
-	return t.givenUp && !t.lost
+	return t.awaitsReplacement() && t.hasRemains()
 }
 
 // InUseWithHoles returns in order the shards that are known to have holes, and have not been given up.

@@ -2,12 +2,15 @@ package store
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/storage/state"
+	"github.com/parcelwise/waybill/internal/storage/table"
 )
 
 func noPulse() error { return nil }
@@ -153,12 +156,83 @@ func TestAShardWithHolesKeepsAllTheRest(t *testing.T) {
 func TestAShardWithABadBlockHasNoRemains(t *testing.T) {
 	t.Parallel()
 	d, _ := spoiltDepot(t)
-	d.view.markLost(func(slot) bool { return true })
+	d.view.markLost(func(slot) bool { return true }, false)
 	require.False(t, d.LacksOnlyEvents(0))
 	remains := d.ExportRemains(0, noFill)
 	defer remains.Close()
 	_, err := remains.WriteTo(new(bytes.Buffer))
 	require.Error(t, err)
+}
+
+// Parcel 0 has dead events in an older run, at the positions of those in the bad pack.
+func TestABadBlockInAnEventFileCostsOnlyItsEvents(t *testing.T) {
+	t.Parallel()
+	disk := newMemDisk()
+	d := openDepot(t, disk, 60)
+	defer func() { _ = d.Close() }()
+	d.scan(0, 60)
+	d.erase(0)
+	d.scan(0, 60)
+	spoil := func(name string) {
+		require.NoError(t, d.Close())
+		flipBit(t, disk, name, 80)
+		d.Store, _ = mustOpen(t, depotConfig(disk))
+		require.ErrorIs(t, d.Scrub(), state.ErrBadBlock)
+		require.Contains(t, d.reopen(disk), uint32(0))
+	}
+	spoil(table.Name(d.view.files[1].main.Number))
+	d.setLength(0, 1)
+	d.setLength(3, 2)
+	for range 4 {
+		d.scan(4, 60)
+	}
+	for range 2 {
+		require.True(t, d.LacksOnlyEvents(0))
+		page, err := d.RemainingEvents(0, d.keys[0], "history", 1, 1)
+		require.NoError(t, err)
+		require.Empty(t, page)
+		page, err = d.RemainingEvents(0, d.keys[3], "history", 1, 2)
+		require.NoError(t, err)
+		require.Len(t, page, 1)
+		require.Equal(t, d.texts[3][0], page[0].Event)
+		tidyFully(t, d.Store)
+		d.reopen(disk)
+	}
+
+	var stream bytes.Buffer
+	remains := d.ExportRemains(0, func(key, _ string, first, last uint64, give func(*api.Event) error) (err error) {
+		for ; first <= last && err == nil; first++ {
+			err = give(&api.Event{Position: first, Event: d.texts[slices.Index(d.keys, key)][first-1]})
+		}
+		return err
+	})
+	_, err := remains.WriteTo(&stream)
+	require.NoError(t, errors.Join(err, remains.Close()))
+
+	// Nothing may pass over a bad pack of heads unnoticed.
+	spoil(table.Name(d.view.ofSlot(d.view.shards[0].slot)[0].main.Number))
+	d.reopen(disk)
+	require.False(t, d.LacksOnlyEvents(0))
+	staged, err := d.Stage(0, &stream)
+	require.NoError(t, err)
+	d.install(0, staged)
+	d.check(d.Store)
+}
+
+// A merge of runs looks at no pointer, so it could put a dead event in the place of a lost one.
+func TestNoRunsAreMergedOverABadBlockOfAShardWithRemains(t *testing.T) {
+	t.Parallel()
+	d := openDepot(t, newMemDisk(), 60)
+	defer d.Close()
+	for range 8 {
+		d.scan(0, 60)
+	}
+	d.view.markLost(func(slot slot) bool { return slot == d.view.shards[0].slot }, true)
+	tidyFully(t, d.Store)
+	require.Zero(t, d.Tidied().Runs)
+	require.NoError(t, d.Replace([]state.Replacement{{Summary: state.Summary{Shard: 0}}}))
+	tidyFully(t, d.Store)
+	require.NotZero(t, d.Tidied().Runs)
 }
 
 func TestANewCopyWithAHoleIsDiscarded(t *testing.T) {

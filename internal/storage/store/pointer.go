@@ -191,9 +191,22 @@ func (r *pageResolver) flush() error {
 		defer r.store.releaseInBackground([]*segment{file})
 		probes.add(r.store, file.main, *r.record, probes.keysFor(*r.record, to.field, to.first, to.last(), to.last()+1))
 	}
+	if r.onlyInFiles {
+		return r.followByCursors(pending)
+	}
 	err := probes.fetch(r.packs, func(*probe) bool { return true })
 	for i := 0; err == nil && i < len(pending); i++ {
 		err = probes.all[i].cursor.follow(r.record, &pending[i], r.page.fillFromStretch)
+	}
+	return err
+}
+
+// followByCursors takes a bad pack for a hole. The caller holds the files.
+func (r *pageResolver) followByCursors(pending []stretch) (err error) {
+	events := r.store.newResolver(r.files, slotSpan(r.slot).end)
+	defer events.close()
+	for i := 0; err == nil && i < len(pending); i++ {
+		err = events.resolve(r.record, &pending[i], r.page.fillFromStretch)
 	}
 	return err
 }

@@ -11,8 +11,10 @@ import (
 
 // Copies of a shard may have different holes. So one that lacks only events can still give what it has to another.
 
+func (t tenancy) hasRemains() bool { return !t.lost || t.onlyInFiles }
+
 // HasRemains reports whether a shard is whole, or lacks only events.
-func (s *Store) HasRemains(shard uint32) bool { return !s.current().shards[shard].lost }
+func (s *Store) HasRemains(shard uint32) bool { return s.current().shards[shard].hasRemains() }
 
 // A Filler gives those events from first to last that other copies have, in rising order.
 type Filler func(key, field string, first, last uint64, give func(*api.Event) error) error
@@ -50,7 +52,7 @@ func (s *Store) RemainingHistory(shard uint32, key, field string) (history field
 func (s *Store) withRemainingHead(shard uint32, key string, use func(r *reading, head []byte) error) (err error) {
 	h := headSearches.Get().(*headSearch)
 	defer h.end()
-	r, err := s.readByCursors(shard, func(v *view, slot slot) []*segment {
+	r, err := s.pinIf(tenancy.hasRemains, shard, func(v *view, slot slot) []*segment {
 		h.point, h.store, h.active = point{slot, codec.View(key)}, s, s.active.Load()
 		return v.mayHave(nil, h.point)
 	})
@@ -89,7 +91,7 @@ func (r *reading) remainingEvents(head []byte, key, field string, first, last ui
 
 // HasRecorded reports whether a shard, which may have holes, has a completion record of a client after a seq, and whether it may have dropped one.
 func (s *Store) HasRecorded(shard uint32, client string, after uint64) (has, mayHaveDropped bool, err error) {
-	r, err := s.readByCursors(shard, func(v *view, slot slot) []*segment { return v.recordsOf(slot, after+1) })
+	r, err := s.pinIf(tenancy.hasRemains, shard, func(v *view, slot slot) []*segment { return v.recordsOf(slot, after+1) })
 	if err != nil {
 		return false, false, err
 	}

@@ -21,10 +21,14 @@ import (
 // Nothing reads a lost shard but merges and the scrub, which pass over its bad packs.
 //
 // The second name keeps the table on the disk until no shard is lost.
+//
+// A shard that has lost only packs of event files still has all its heads, pointers and completion records. An empty file
+// says so, and it then counts as a shard with holes (remains.go). Nothing passes over its other bad packs until that file is gone.
 const (
 	suspectPrefix = "damaged-"
 	// suspectSlot names an empty file, for a bad block in an older layout.
-	suspectSlot = suspectPrefix + "slot-%d"
+	suspectSlot       = suspectPrefix + "slot-%d"
+	onlyInFilesOfSlot = "bad-events-in-slot-%d"
 )
 
 // blame makes the store fail if err is damage, and returns the error for the store's caller.
@@ -67,12 +71,21 @@ func (s *Store) harmless(err error) bool {
 		return false
 	}
 	live := s.live()
-	inUse := slices.Concat(live.view.soundSlots(), live.staged, live.pinned)
+	inUse, withRemains := slices.Concat(live.view.soundSlots(), live.staged, live.pinned), live.view.slotsLostOnlyInFiles()
+	if slices.ContainsFunc(live.view.files, func(file *segment) bool { return file.main.Number == damage.Number }) {
+		inUse = slices.DeleteFunc(inUse, func(slot slot) bool { return anyBetween(withRemains, slot, slot) })
+	} else {
+		inUse = append(inUse, withRemains...)
+	}
 	return !slices.ContainsFunc(inUse, func(slot slot) bool { return mayHold(damage, slot) })
 }
 
 // soundSlots returns in order those of the shards that are not lost.
 func (v *view) soundSlots() []slot { return v.slotsOf(func(t tenancy) bool { return !t.lost }) }
+
+func (v *view) slotsLostOnlyInFiles() []slot {
+	return v.slotsOf(func(t tenancy) bool { return t.onlyInFiles })
+}
 
 // wholeSlots also leaves out those that are known to have holes.
 func (v *view) wholeSlots() []slot { return v.slotsOf(tenancy.isWhole) }
@@ -90,8 +103,14 @@ func (v *view) slotsOf(counts func(tenancy) bool) (slots []slot) {
 // salvage marks the shards that the suspects have lost, in a view that is not yet in use.
 func (s *Store) salvage(names []string) error {
 	s.salvaged = slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !strings.HasPrefix(name, suspectPrefix) })
+	for shard, t := range s.view.shards {
+		if t.lost && slices.Contains(names, fmt.Sprintf(onlyInFilesOfSlot, t.slot)) {
+			t.onlyInFiles, t.hasHoles = true, true
+			s.view.shards[shard] = t
+		}
+	}
 	if len(s.salvaged) == 0 {
-		return nil
+		return s.noteLostOnlyInFiles(names)
 	}
 	sound := len(s.view.soundSlots())
 	for _, in := range s.view.all() {
@@ -100,7 +119,7 @@ func (s *Store) salvage(names []string) error {
 				continue
 			}
 			err := checkTable(t, nil, func(damage *table.Damage) bool {
-				s.view.markLost(func(slot slot) bool { return mayHold(damage, slot) })
+				s.view.markLost(func(slot slot) bool { return mayHold(damage, slot) }, in.isEventFile())
 				return true
 			})
 			if err != nil {
@@ -114,7 +133,33 @@ func (s *Store) salvage(names []string) error {
 	if lost := sound - len(s.view.soundSlots()); lost > 0 {
 		s.log.Warn("a block of the store cannot be read, so its shards will be copied from other nodes", "shards", lost)
 	}
+	if err := s.noteLostOnlyInFiles(names); err != nil {
+		return err
+	}
 	return s.forgetSalvaged()
+}
+
+// noteLostOnlyInFiles makes the folder, which has some names, agree with the view. That is durable before any merge runs.
+func (s *Store) noteLostOnlyInFiles(names []string) error {
+	stale := slices.DeleteFunc(slices.Clone(names), func(name string) bool {
+		_, err := fmt.Sscanf(name, onlyInFilesOfSlot, new(slot))
+		return err != nil
+	})
+	changed := false
+	for _, slot := range s.view.slotsLostOnlyInFiles() {
+		name := fmt.Sprintf(onlyInFilesOfSlot, slot)
+		if at := slices.Index(stale, name); at >= 0 {
+			stale = slices.Delete(stale, at, at+1)
+		} else if err := s.createEmpty(name); err != nil {
+			return err
+		} else {
+			changed = true
+		}
+	}
+	if err := s.remove(stale); err != nil || !changed && len(stale) == 0 {
+		return err
+	}
+	return durable.SyncOn(s.fs, s.dir)
 }
 
 // salvageOld reads each suspect slot of an older layout, and those that follow it for as long as they fail too.
@@ -129,7 +174,7 @@ func (s *Store) salvageOld() error {
 		out := newFrameWriter(io.Discard, s.sizes.frame)
 		err := errors.Join(all.writeRecords(out), all.writeRows(out))
 		if _, failing = errors.AsType[*legacy.Damage](err); failing {
-			s.view.markLost(func(slot slot) bool { return slot == tried })
+			s.view.markLost(func(slot slot) bool { return slot == tried }, false)
 		} else if err != nil {
 			return err
 		}
@@ -138,10 +183,11 @@ func (s *Store) salvageOld() error {
 	return nil
 }
 
-func (v *view) markLost(isLost func(slot) bool) {
+func (v *view) markLost(isLost func(slot) bool, inEventFile bool) {
 	for shard, t := range v.shards {
 		if isLost(t.slot) {
-			t.lost = true
+			t.lost, t.onlyInFiles = true, inEventFile && t.hasRemains()
+			t.hasHoles = t.hasHoles || t.onlyInFiles
 			v.shards[shard] = t
 		}
 	}

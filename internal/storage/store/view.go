@@ -24,7 +24,8 @@ type view struct {
 type tenancy struct {
 	slot slot
 	// lost means that some of the slot's packs are missing: see salvage.go.
-	lost bool
+	// onlyInFiles means that all those are packs of event files, and so are no more than holes. It is not in the manifest.
+	lost, onlyInFiles bool
 	// hasHoles means that some of its pointers find no events, and givenUp that it is to be replaced for that: see holes.go.
 	// Neither is in the manifest.
 	hasHoles, givenUp bool
@@ -37,6 +38,8 @@ type tenancy struct {
 func (t tenancy) isWhole() bool { return !t.lost && !t.hasHoles }
 
 func (t tenancy) awaitsReplacement() bool { return t.lost || t.givenUp }
+
+func (t tenancy) isReadable() bool { return !t.lost }
 
 func (t tenancy) with(summary state.Summary) tenancy {
 	t.summarized, t.keptFrom, t.summary = true, summary.KeptFrom, string(summary.Data)
@@ -174,7 +177,12 @@ type reading struct {
 
 // readByCursors is read for those who use cursors. Those pass over damage to slots that are out of use, and the shard may leave meanwhile.
 func (s *Store) readByCursors(shard uint32, choose func(*view, slot) []*segment) (reading, error) {
-	r, err := s.read(shard, func(v *view, slot slot) []*segment {
+	return s.pinIf(tenancy.isReadable, shard, choose)
+}
+
+// pinIf is readByCursors for a reader that has its own test of whether the shard will do.
+func (s *Store) pinIf(usable func(tenancy) bool, shard uint32, choose func(*view, slot) []*segment) (reading, error) {
+	r, err := s.readIf(usable, nil, shard, func(v *view, slot slot) []*segment {
 		s.slots.pin(slot)
 		return choose(v, slot)
 	})
@@ -188,14 +196,18 @@ func (s *Store) read(shard uint32, choose func(*view, slot) []*segment) (reading
 }
 
 // readInto is read, given room for the backlogs.
-func (s *Store) readInto(backlogs []backlog, shard uint32, choose func(*view, slot) []*segment) (r reading, err error) {
+func (s *Store) readInto(backlogs []backlog, shard uint32, choose func(*view, slot) []*segment) (reading, error) {
+	return s.readIf(tenancy.isReadable, backlogs, shard, choose)
+}
+
+func (s *Store) readIf(usable func(tenancy) bool, backlogs []backlog, shard uint32, choose func(*view, slot) []*segment) (r reading, err error) {
 	r.store, r.backlogs = s, backlogs
 	if err := s.failure.check(); err != nil {
 		return r, err
 	}
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	if r.tenancy = s.view.shards[shard]; r.lost {
+	if r.tenancy = s.view.shards[shard]; !usable(r.tenancy) {
 		return r, damaged("shard %d has lost some of its data", shard)
 	}
 	for _, tape := range []*tape{s.active.Load(), s.frozen} {
