@@ -34,6 +34,18 @@ func (q queues) outlastOutcomes() (key string) {
 	return key
 }
 
+// addAndSave returns the event once some nodes have it in their stores' files.
+func (q queues) addAndSave(key string, nodes ...*devcluster.Node) string {
+	q.add(key)
+	for _, node := range nodes {
+		q.await("a checkpoint", func() bool {
+			found, _ := inStore(q.t, node, q.events[key])
+			return found && q.metric(node, "store_buffered_bytes") == 0
+		})
+	}
+	return q.events[key]
+}
+
 func (q queues) history(key string) (texts []string) {
 	for _, event := range q.settle(q.Node("n1"), "/v1/history?field=history&key="+url.QueryEscape(key), nil).Events {
 		texts = append(texts, event.Event)
@@ -73,24 +85,14 @@ func TestARecoveryAsksAboutTheEventsOfAnOldCopy(t *testing.T) {
 func TestAnEventThatBothHaveShowsWhoseHistoryAnOldCopyHas(t *testing.T) {
 	q := newForgetfulQueues(t)
 	same, renewed := queueKey(0, "harmed/"), queueKey(0, "harmed/renewed/")
-	saved := func(key string, nodes ...*devcluster.Node) string {
-		q.add(key)
-		for _, node := range nodes {
-			q.await("a checkpoint", func() bool {
-				found, _ := inStore(t, node, q.events[key])
-				return found && q.metric(node, "store_buffered_bytes") == 0
-			})
-		}
-		return q.events[key]
-	}
 	q.add(renewed)
 	q.add(renewed)
 	texts := []string{q.events[same]}
-	texts = append(texts, saved(same, q.Nodes()...))
+	texts = append(texts, q.addAndSave(same, q.Nodes()...))
 	q.leaveBehind("harmed/", func() string {
 		_, err := q.hub.Write(t.Context(), renewed, client.Delete("history"))
 		require.NoError(t, err)
-		saved(renewed, q.Nodes()[:2]...)
+		q.addAndSave(renewed, q.Nodes()[:2]...)
 		q.add(renewed)
 		return q.outlastOutcomes()
 	})

@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -137,13 +136,7 @@ func (f *filling) meet(node cluster.Node) (_ *donor, hasLeader bool, _ error) {
 
 func (f *filling) ask(node cluster.Node, q fillQuery) (reply fillReply, summary shard.Summary, _ error) {
 	q.Cluster, q.Shard, q.Moment = f.node.catalog.Map().ID, f.own.Shard, f.own.Moment()
-	data, err := json.Marshal(q)
-	if err == nil {
-		data, err = f.node.postQuery(f.ctx, node.PeerAddr+fillPath, data, timeout.Stuck)
-	}
-	if err == nil {
-		err = json.Unmarshal(data, &reply)
-	}
+	err := f.node.postJSON(f.ctx, node.PeerAddr+fillPath, q, &reply, timeout.Stuck)
 	if err == nil && reply.Summary != nil {
 		summary, err = shard.DecodeSummary(reply.Summary)
 	}

@@ -41,9 +41,12 @@ type fillReply struct {
 	historyFacts
 }
 
-func (n *Node) serveFill(w http.ResponseWriter, r *http.Request) {
+func (n *Node) serveFill(w http.ResponseWriter, r *http.Request) { serveJSON(n, w, r, n.answerFill) }
+
+// serveJSON answers a peer's query, if the node serves.
+func serveJSON[Query, Reply any](n *Node, w http.ResponseWriter, r *http.Request, answer func(context.Context, *Query) (Reply, error)) {
 	servePeer(w, r, func(ctx context.Context, data []byte, send func([]byte)) error {
-		var query fillQuery
+		var query Query
 		if err := json.Unmarshal(data, &query); err != nil {
 			return err
 		}
@@ -51,10 +54,7 @@ func (n *Node) serveFill(w http.ResponseWriter, r *http.Request) {
 			return errNotServing
 		}
 		defer n.transfers.RUnlock()
-		if query.Cluster != n.catalog.Map().ID {
-			return errors.New("this node is in another cluster")
-		}
-		reply, err := n.answerFill(ctx, &query)
+		reply, err := answer(ctx, &query)
 		if err == nil {
 			data, err = json.Marshal(reply)
 		}
@@ -65,7 +65,24 @@ func (n *Node) serveFill(w http.ResponseWriter, r *http.Request) {
 	})
 }
 
+// postJSON is the other end of serveJSON.
+func (n *Node) postJSON(ctx context.Context, target string, query, reply any, patience time.Duration) error {
+	data, err := json.Marshal(query)
+	if err == nil {
+		data, err = n.postQuery(ctx, target, data, patience)
+	}
+	if err != nil {
+		return err
+	}
+	return json.Unmarshal(data, reply)
+}
+
+var errOtherCluster = errors.New("this node is in another cluster")
+
 func (n *Node) answerFill(ctx context.Context, q *fillQuery) (reply fillReply, _ error) {
+	if q.Cluster != n.catalog.Map().ID {
+		return reply, errOtherCluster
+	}
 	own, hasLeader, err := n.remainsOf(ctx, q.Shard)
 	if own == nil || !n.store.HasRemains(q.Shard) {
 		return reply, err
@@ -103,10 +120,11 @@ func (n *Node) remainsOf(ctx context.Context, id uint32) (own *shard.Summary, ha
 
 var errChanged = errors.New("the replica has changed meanwhile")
 
-// fillHoles mends the replicas that no snapshot does, if the other copies have all that they lack.
+// fillHoles mends the replicas that no snapshot does, if the other copies have all that they lack. It first frees any member that waits for their logs.
 func (n *Node) fillHoles(ctx context.Context) {
 	for pause := fillPause; sleep.For(ctx, pause) == nil; {
 		began := time.Now()
+		n.offerLogEnds(ctx, n.store.Damaged())
 		for _, id := range n.store.Damaged() {
 			if !n.store.LacksOnlyEvents(id) {
 				continue

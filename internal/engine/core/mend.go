@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 
+	"github.com/parcelwise/waybill/internal/engine/raftlog"
 	"github.com/parcelwise/waybill/internal/engine/shard"
 	"github.com/parcelwise/waybill/internal/storage/longlog"
 )
@@ -68,4 +69,25 @@ func (c *Core) RemainsOf(id uint32) (_ *shard.Summary, hasLeader bool) {
 func (c *Core) SharesHistory(other *shard.Summary) bool {
 	r := c.slots[other.Shard].replica
 	return r != nil && r.SharesHistory(other)
+}
+
+// EntriesAfter is that of this node's replica, if it has one.
+func (c *Core) EntriesAfter(id uint32, last raftlog.EntryID, size int) []raftlog.Entry {
+	if r := c.slots[id].flushedReplica(); r != nil {
+		return r.EntriesAfter(last, size)
+	}
+	return nil
+}
+
+// TakeLogEnd is that of this node's replica, if it has one, and heeds the sender's node as it would for Raft's messages.
+func (c *Core) TakeLogEnd(from *shard.Summary, after raftlog.EntryID, entries []raftlog.Entry) (last raftlog.EntryID, waits bool) {
+	if int(from.Shard) >= len(c.slots) || c.slots[from.Shard].replica == nil {
+		return last, false
+	}
+	s, node := c.slots[from.Shard], from.Replica.Node()
+	if !c.peers.Live(node) || !c.statements.table.Listens(node, c.peers.Mark(node).Disk) {
+		return last, false
+	}
+	defer s.touch()
+	return s.flushedReplica().TakeLogEnd(from, after, entries)
 }

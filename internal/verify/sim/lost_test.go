@@ -81,6 +81,32 @@ func TestALostReplicasLogOutweighsADiskThatWentBack(t *testing.T) {
 	})
 }
 
+// The holder's disk may be too full for a snapshot, so the others must get the write without mending it.
+func TestALostReplicaPassesOnTheEndOfItsLog(t *testing.T) {
+	tell(t, 3, func(s script) {
+		wr, victim, holder, lagging := s.leaveOneHolder(powerCut)
+		s.startLost(holder)
+		victim.start()
+		lagging.start()
+		s.until("both have the end of the holder's log", func() bool {
+			from := holder.process.core.Replica(0)
+			s.True(from.Lost())
+			has := func(m *machine) bool {
+				if m.process == nil || m.process.core == nil {
+					return false
+				}
+				last := m.process.core.Replica(0).Log().Last()
+				m.process.core.TakeLogEnd(from.Summary(), last, from.EntriesAfter(last, 1))
+				return last == from.Log().Last()
+			}
+			return has(victim) && has(lagging)
+		})
+		holder.stop(killed)
+		s.awaitOwner()
+		s.replays(lagging, wr)
+	})
+}
+
 // The snapshot is behind what the lost replica has applied, so that must add entries from its long log.
 func TestAReplicaThatIsFarBehindMendsALostOne(t *testing.T) {
 	shape := calmShape(3)
