@@ -186,8 +186,9 @@ func (s *Store) salvageOld() error {
 func (v *view) markLost(isLost func(slot) bool, inEventFile bool) {
 	for shard, t := range v.shards {
 		if isLost(t.slot) {
-			t.lost, t.onlyInFiles = true, inEventFile && t.hasRemains()
+			t.onlyInFiles = inEventFile && t.hasRemains()
 			t.hasHoles = t.hasHoles || t.onlyInFiles
+			t.lost = true
 			v.shards[shard] = t
 		}
 	}
