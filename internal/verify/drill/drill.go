@@ -113,7 +113,10 @@ func (d *drill) perform(ctx context.Context, kinds []*kind) (result *load.Result
 	result, err = load.Run(ctx, config)
 	loadEnded()
 	background.Wait()
-	return result, errors.Join(err, d.prober.finish(ctx), d.readyAtRest(ctx), d.awaitCopies(ctx), d.checkForHoles())
+	if err = errors.Join(err, d.prober.finish(ctx), d.readyAtRest(ctx), d.awaitCopies(ctx)); err == nil {
+		err = d.prober.checkReplicas(ctx)
+	}
+	return result, errors.Join(err, d.checkForHoles())
 }
 
 func (d *drill) standardLoad(rate float64, duration time.Duration) load.Config {

@@ -60,6 +60,7 @@ func requireClean(t *testing.T, program string, flags ...string) {
 	report, err := audit.Run(t.Context(), []string{dir}, audit.Options{Leap: trace.Leap(launched)})
 	require.NoError(t, err)
 	require.NotEmpty(t, report.Impacts)
+	require.Regexp(t, `Read [1-9]\d* copies of histories`, string(output))
 	for promise, v := range report.Verdicts {
 		if !inconclusive || audit.Promise(promise) != audit.BoundedWait {
 			require.Equal(t, "kept", v.Status(), v.Promise)
