@@ -69,7 +69,7 @@ At 400,000 writes a second a checkpoint needed 0.8 of a core. In a backlog it ne
 | **A goroutine for each table, from the shard at which the checkpoint lags** | Chosen. They share only the tape, and meet only at the end. Each parses the writes for itself, so this is only done when it is needed. |
 
 The completion records go at a lag of 0.2 of the work. The heads go at 0.3, and from there each goroutine yields only every 2 ms. The event file and the long log stay together, and are the next ceiling.
-The simulator never shares a checkpoint. `share_test.go` does so from each shard on, and compares the tables with those of one goroutine.
+The simulator shares checkpoints in `TestRealStoreSeedsWithSharedCheckpoints`, but one table after another. `share_test.go` does so on real threads from each shard on, and compares the tables with those of one goroutine.
 
 ## What lost
 

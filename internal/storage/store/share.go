@@ -13,8 +13,12 @@ const recordsLag, rowsLag = 0.2, farBehind
 // shareIfBehind is called between two slots, with the shards that are left.
 func (b *batch) shareIfBehind(work *tapeWork, shards []uint32) {
 	var part batchParts
-	switch lag := work.plan.lag(float64(b.done) / work.plan.size); {
-	case lag < recordsLag || work.plan.store.simulation != nil || cores.Count() < 2:
+	lag, simulation := work.plan.lag(float64(b.done)/work.plan.size), work.plan.store.simulation
+	if simulation != nil {
+		lag = simulation.lag()
+	}
+	switch {
+	case lag < recordsLag || simulation == nil && cores.Count() < 2:
 		return
 	case b.parts.records && b.needsKeys():
 		b.parts.records, part.records = false, true
@@ -29,11 +33,16 @@ func (b *batch) shareIfBehind(work *tapeWork, shards []uint32) {
 		added []*segment
 		err   error
 	)
-	go func() {
+	help := func() {
 		defer close(ended)
 		helper.addTape(work, shards)
 		added, err = helper.end()
-	}()
+	}
+	if simulation != nil {
+		help()
+	} else {
+		go help()
+	}
 	b.helpers = append(b.helpers, func() ([]*segment, error) {
 		<-ended
 		return added, err

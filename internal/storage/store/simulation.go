@@ -16,6 +16,15 @@ type Simulation struct {
 	// Interleave is called in the midst of checkpoints and of Tidy, wherever
 	// the one could overtake the other. An error ends Tidy.
 	Interleave func() error
+	// Lags, if set, is asked between a checkpoint's shards whether that should hand a table over (share.go). The table is then written at once.
+	Lags func() bool
+}
+
+func (sim *Simulation) lag() float64 {
+	if sim.Lags != nil && sim.Lags() {
+		return rowsLag
+	}
+	return 0
 }
 
 func (sim *Simulation) sizes() *sizes {

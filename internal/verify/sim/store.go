@@ -20,6 +20,25 @@ type storeShape struct {
 	cacheSize   int64
 	// tidyGap is the longest that the tidier stands still, in the midst of a merge too.
 	tidyGap time.Duration
+	// shares is set for the seeds that have WithSharedCheckpoints added.
+	shares bool
+}
+
+// WithSharedCheckpoints is added to one of RealStoreSeeds. Its checkpoints then lag at random, and so share their tables out.
+const WithSharedCheckpoints = WithTurns / 10
+
+// CheckpointLagged is reached only by those seeds.
+const CheckpointLagged Mark = "a checkpoint lagged"
+
+func sharesCheckpoints(seed uint64) bool { return seed%WithTurns/WithSharedCheckpoints == 1 }
+
+func (s *realStore) lags() bool {
+	w := s.process.world
+	lags := w.shape.store.shares && w.dice.Uint64N(2) == 0
+	if lags {
+		w.reach(CheckpointLagged)
+	}
+	return lags
 }
 
 // Only RealStoreSeeds in format 9 reach these marks.
@@ -79,7 +98,9 @@ func (p *process) openStore() (state.Store, state.Checkpoint, error) {
 		return d.store, checkpoint, nil
 	}
 	s := &realStore{process: p, model: d.store, keptFrom: make(map[uint32]uint64), lost: make(map[uint32]bool)}
-	real, found, err := store.Open(w.shape.store.config(s.mount(), s.interleave))
+	config := w.shape.store.config(s.mount(), s.interleave)
+	config.Simulation.Lags = s.lags
+	real, found, err := store.Open(config)
 	if err != nil {
 		return nil, found, err
 	}

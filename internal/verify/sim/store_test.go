@@ -20,6 +20,10 @@ func TestRealStoreSeedsWithEventFiles(t *testing.T) {
 	checkSeeds(t, RealStoreSeeds+InNewestFormat+1000, seeds).checkReached(t, seedsToReachAll/5, EventFilesMerged, MergeTookSteps, EventFilesSwept, EventFilePatched, TextsLent)
 }
 
+func TestRealStoreSeedsWithSharedCheckpoints(t *testing.T) {
+	checkSeeds(t, RealStoreSeeds+InNewestFormat+WithSharedCheckpoints, defaultSeeds/10).checkReached(t, seedsToReachAll/10, CheckpointLagged)
+}
+
 func TestRealStoreSeedsReplayExactly(t *testing.T) {
 	runSeeds(RealStoreSeeds, *seedCount/30, func(seed uint64, first Result) bool {
 		second := Run(seed, nil)

@@ -130,6 +130,7 @@ func runOnce(seed uint64, hasty bool, log io.Writer) Result {
 		}
 	} else if seed/ExpiringSeeds == RealStoreSeeds/ExpiringSeeds {
 		shape.useRealStore(dice)
+		shape.store.shares = sharesCheckpoints(seed)
 	} else if seed/ExpiringSeeds == ClockSeeds/ExpiringSeeds {
 		if seed >= MixedClockSeeds {
 			pick(dice, shape.useFollowUps, shape.useFeeds)(dice)
