@@ -2,9 +2,13 @@ package test
 
 import (
 	"errors"
+	"fmt"
 	"net/http"
 	"net/url"
+	"os/exec"
+	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -30,6 +34,17 @@ func held(t *testing.T, node *devcluster.Node, clusterID string) (held feed.Held
 // An owner logs a write that never commits, and the other two replicas refuse its id before their disks are lost.
 // The two nodes outside the shard stay up, and know where the next term began.
 func TestRecoveryLeavesOutWhatAWitnessKnowsToBeOverwritten(t *testing.T) {
+	recoverBesideWitnesses(t, false)
+}
+
+func TestAWitnessKeepsItsWordThroughARestart(t *testing.T) { recoverBesideWitnesses(t, true) }
+
+func hasSavedTerm(node *devcluster.Node, term uint64) bool {
+	text, _ := exec.Command("gzip", "-dc", filepath.Join(node.Dir, "data", "witnessed-terms")).Output() // The file may not be there yet.
+	return strings.Contains(string(text), fmt.Sprintf(`"Term":%d`, term))
+}
+
+func recoverBesideWitnesses(t *testing.T, restartWitnesses bool) {
 	effort.SkipUnlessThorough(t)
 	// Followers that are stopped for longer than the cluster lease wait for the dead owner. They stand still through a
 	// write's 4 s and a restart, which can pass the least lease of 10 s on a crowded machine. This window makes it 24 s.
@@ -83,6 +98,14 @@ func TestRecoveryLeavesOutWhatAWitnessKnowsToBeOverwritten(t *testing.T) {
 	for _, node := range followers {
 		node.Kill()
 		require.NoError(t, node.Wipe())
+	}
+	for _, node := range witnesses {
+		if restartWitnesses {
+			told := held(t, node, clusterID).Terms[0]
+			require.Eventually(t, func() bool { return len(told) == 0 || hasSavedTerm(node, told[len(told)-1].Term) }, patience, 50*time.Millisecond)
+			node.Kill()
+			require.NoError(t, node.Restart())
+		}
 	}
 	for _, node := range replicas {
 		require.NoError(t, node.Restart())

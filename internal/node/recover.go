@@ -34,6 +34,7 @@ func (t *transfer) sendRemains() error {
 	if !known {
 		return errors.Join(errors.New("this node is starting, or replacing a replica"), err)
 	}
+	held.Terms = t.node.withSavedTerms(held.Terms)
 	for i, r := range held.Replicas {
 		held.Replicas[i].LacksOnlyEvents = r.Damaged && t.node.store.LacksOnlyEvents(r.Shard)
 	}

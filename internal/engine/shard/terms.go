@@ -11,7 +11,7 @@ import (
 
 // A replica that is away while the others elect a leader may be left with entries that the new leader has overwritten.
 // If the others then lose their disks, its own log can't show a forced recovery that those entries never committed.
-// So each new owner tells a few nodes outside the shard where the latest terms began, and they keep that in memory.
+// So each new owner tells a few nodes outside the shard where the latest terms began, and they keep that (node/terms.go).
 // Nothing waits for them: without their word, the recovery lists those entries as in doubt.
 // See journal/bugs/recovery-applies-a-refused-write.md.
 
