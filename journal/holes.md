@@ -86,8 +86,8 @@ Each hole costs one round trip, so a shard with very many is slow to mend betwee
 
 ## What is left
 
-- A node of 1.4.0 that is asked for a harmed shard still [sets its whole store aside](bugs/mending-sets-old-nodes-aside.md). If it had the only sound copy of another shard, that one needs `salvage`.
-- A copy with a bad block can't be filled in. If all the longer logs are in such copies, and the sound one is beyond their long logs, a forced recovery starts from the sound one, and says from when writes may be missing.
+- A node of 1.4.0 that meets a hole still sets its whole store aside. So a harmed replica [waits for its fellows' upgrade](bugs/mending-sets-old-nodes-aside.md), which the third option above had been thought to rule out.
+- A copy with a bad block outside its event files [can't be filled in](bugs/sound-replica-too-far-behind.md).
 
 ## Tests that see this kind
 
@@ -103,8 +103,8 @@ store's files, and the tests of real nodes build them so. `TestACheckpointReadsN
     go test -tags invariants ./internal/storage/store -skip TestACheckpointReadsNoOldRecord
     go test -tags thorough,invariants ./test -run UnderTrims -copies 50
 
-A node now mends a hole by itself, which would hide one from an audit. So a drill fails if any node's log names one. The drills' own load still has no large trims,
-and they do not read every replica. The simulator still never switches tasks within a commit, as the store's lock is a real one. Its scrubs do follow pointers.
+A node now mends a hole by itself, which would hide one from an audit. So a drill fails if any node's log names one. A drill also ends by reading every history from each of its replicas,
+but its load still has no large trims. The simulator does not run the filling of holes, which is in package `node`. The simulator still never switches tasks within a commit, as the store's lock is a real one. Its scrubs do follow pointers.
 
 With the fixes, the three tests of `trims_test.go` made 200 refills, 50 restores and 60 forced recoveries. `strace` delayed each start's manifest syncs by 0 to 300 ms.
 After each round every event was read from every replica, and no node met a hole. They found no other bug of the store. A drill of 90 s with invariants passed too.

@@ -1,18 +1,29 @@
 # mending-sets-old-nodes-aside
 
-**State.** Open. Nothing is deleted, but the whole cluster can stop until an operator salvages the data.
+**State.** Fixed. The upgrade itself asks no node of 1.4.0 for a harmed shard. A client or a copy that meets a hole on such a node still sets it aside, as it did before the upgrade.
 
 **Found by** an independent test of the fixes to the store, with planted holes.
 
-**How it shows.** Nodes of 1.4.0 have [holes](../holes.md) in different shards, and one is upgraded. It asks for a copy of a harmed shard. An old owner that meets a hole of its own sets its whole store aside, and the next owner may do the same. Sound shards then stop too.
+**How it showed.** Nodes of 1.4.0 have [holes](../holes.md) in different shards, and one is upgraded. It asks for a copy of a harmed shard. An old owner that meets a hole of its own sets its whole store aside, and the next owner may do the same. Sound shards then stop too.
 
 **Cause.** Version 1.4.0 distrusts its whole store at the first hole, and nothing shows beforehand whether its copy has one.
 
-**What is fixed.** `status` and `shard recover` used to offer a loss without a word of the folders that had sound copies. Both now name the nodes that hold such data. Beside damage, they also name those that are too old to say. `TestNoLossIsOfferedWithoutNamingDataThatWasSetAside` shows the first part on real nodes.
+**Fix.** A replica in which the scrub finds holes serves on while any other member runs 1.4.0, just as it did under that version (`node/harm.go`). Once the last member is upgraded, it is given up and mended, with no restart.
+It is given up sooner in two cases, in which 1.4.0 would have set a whole store aside: a read meets one of its holes, or somebody needs a copy of it. So no refill waits for the end of the upgrade.
 
-**To try.** Ask no node of 1.4.0 for a copy. That alone would stall the upgrade: the first upgraded node would stay damaged, so stopping the next would cost its harmed shards their majority. An old owner may also send a snapshot unasked, once a replica is far behind.
+Meanwhile the node is ready, and `may-stop` lets the next one restart. But `status` names the harmed copies, their shards are not `settled`, and no data that was set aside is deleted.
+`status` and `shard recover` also name the nodes that hold such data, before they offer a loss.
 
-[Filling in single events](../holes.md#filling-in-single-events) does not help, as an old node can't give those either. What is left to try is to keep a replica with holes in service as a follower, which logs and applies but never owns,
-until an upgraded node can mend it. `/readyz`, `status` and `may-stop` would then need a state between healthy and damaged. A shard whose only sound copy is on the last old node would stop while that one restarts.
+| Other way | Why not |
+|---|---|
+| Take the replica out of service, and ask no old node | To stop the next node would then cost the shard its majority. |
+| Keep it as a follower that never owns | If the old member's log is the shorter, nobody can win an election. An old owner would also keep trying to hand the shard to it, and hold up writes each time. |
+| Ask an old node for single events by stale reads | The sweep took the same records on each node, so that read is the likeliest to meet a hole. |
+| Wait for the whole cluster, and then restart the harmed nodes | They would all restart at once, and stop their sound shards too. |
+| Count a member that has never answered as old | A dead node would keep a shard from being mended just when it has fewest copies. Such a member gets 8 s. |
 
-**Test.** `test/known/mending-sets-old-nodes-aside` is expected to fail.
+**Cost.** Holes stay until the shard's last member is upgraded, even where an old node has a sound copy. If most copies of a shard are harmed, it then stops until one more is mended. A harmed node asks its old fellows for their reports twice a second.
+A read that meets a hole meanwhile restarts that node's engine, once for each shard. A checkpoint looks up each of its shards once more.
+
+**Tests.** On real nodes, `TestAnUpgradeSetsNoHarmedNodeAside`, in which each node has the only sound copy of some shard, `TestAHarmedOwnerThatMustSendACopyIsMendedAtOnce`, `TestALoneReplicaWithHolesStopsAndIsRecovered`
+and `TestNoLossIsOfferedWithoutNamingDataThatWasSetAside`. `TestAShardWithHolesCanStayInUseUntilItIsGivenUp` in `store`.

@@ -40,14 +40,15 @@ One that got `NOT_APPLIED`, and issues the write again after the recovery, has i
 **Witnesses.** Raft never commits an entry of an old term at or after the index at which a later term began. So that one index tells the two histories apart.
 
 - Each new owner tells up to three nodes outside the shard where its last eight terms began (`shard/terms.go`). It repeats that twice a second while a member is not live, which covers a lost packet and a witness that restarts.
-- The witnesses keep the latest word in memory, and `shard recover` gathers it with the replicas' reports.
+- The witnesses keep the latest word, and save it in a file within 2 s (`node/terms.go`). `shard recover` gathers it with the replicas' reports.
 - The recovery leaves out the survivor's entries from that index on, and says how many writes those were. None of them can have been acknowledged, so it asks the operator nothing.
 - A word that contradicts what the survivor knows to have committed is from another history, such as a copy's. No witness of that shard is then believed.
 
 | Other way | Why not |
 |---|---|
 | The owner waits for a witness before it refuses an id | A shard would then need more than its own majority to serve. |
-| The witnesses log the word | It would also outlast their restart after the loss, but adds a kind of record to every node's log for that one case. |
+| The witnesses log the word, in place of the file | That adds a kind of record to every node's log, which each checkpoint would have to repeat, and needs a new format. |
+| `shard recover` reads the terms from a backup | It would help a cluster of three, which has no witness. But the verb would need the backup's place and key, and a backup that has the later term is itself a better source than the survivor. Not built. |
 | Tell all nodes | A lost zone would then cost each of hundreds of shards a message to each of hundreds of nodes. |
 
 **In the simulator,** 3,000 seeds of disasters in format 9 made 3,796 recoveries of a shard. These counts are from before the word was repeated.
@@ -59,10 +60,10 @@ One that got `NOT_APPLIED`, and issues the write again after the recovery, has i
 
 The check that a recovery keeps every answered write that a survivor holds is unchanged, and passed in all.
 
-**Cost.** Three small messages for each change of owner, and six a second for each shard that lacks a member. No write waits for them.
+**Cost.** Three small messages for each change of owner, and six a second for each shard that lacks a member. A witness rewrites its file at most every 2 s, and only after an owner has changed. No write waits for any of that.
 
-**What is left.** Nobody can tell if every node is a replica of the shard, or if all the witnesses have restarted since the last word. Nor can they if the shard has had over eight terms since the survivor's, and the eighth last began after its log ends.
+**What is left.** Nobody can tell if every node is a replica of the shard, or if all the witnesses stopped within 2 s of their first word of the term. Nor can they if the shard has had over eight terms since the survivor's, and the eighth last began after its log ends.
 
 **Test.** `TestARecoveryLeavesOutAWriteThatALaterOwnerRefused` and `TestARecoveryKeepsAWriteThatALaterOwnerAcknowledged` in `internal/verify/sim` play the two histories on five nodes. The first fails without the witnesses.
-`TestRecoveryLeavesOutWhatAWitnessKnowsToBeOverwritten` in `test` does so on real nodes.
+`TestRecoveryLeavesOutWhatAWitnessKnowsToBeOverwritten` in `test` does so on real nodes, and `TestAWitnessKeepsItsWordThroughARestart` with a restart of all witnesses.
 `TestRecoveryListsTheWritesInDoubtAndCanDropThem` in `test`. `test/known/recovery-applies-a-refused-write` plays the second history without the flag, and is expected to fail.

@@ -1,6 +1,6 @@
 # sound-replica-too-far-behind
 
-**State.** Fixed for copies that lack only events.
+**State.** Fixed for copies that lack only events, whether by holes or by bad blocks in event files. Open for bad blocks among heads or completion records.
 
 **Found by** reading the design for mending [holes](../holes.md).
 
@@ -10,9 +10,17 @@
 
 **Fix.** It [gets just the missing events](../holes.md#filling-in-single-events) from the others. If nobody has one of them, a forced recovery starts from the damaged copy with the longest log, and gives up only that event.
 
-**What is left.** A copy with a bad block may lack anything, so only a snapshot mends it. If a majority have bad blocks, and the sound copy is beyond their long logs, no node has the state after the later writes, or the entries that made it.
-The recovery says from when writes may be missing.
+**Bad blocks.** Most of a store's bytes are in event files, and a bad block there takes nothing but events. So such a shard now counts as one with holes, and is filled in and recovered in the same way (`store/salvage.go`).
+That also mends a shard whose copies all have such blocks, and saves the rest of a shard that has one replica. Two things had to change for it:
 
-**Cost.** One round trip for each hole.
+- Merges used to pass over every bad block of a lost shard. They now report one in its heads or completion records, and the shard then has no remains.
+- A merge of event files looks at no pointer. If it passed over a bad block, a deleted event of an older file could take the place of the lost one. So no such merge runs while the node has a shard of this kind.
+
+**What is left.** A copy with a bad block among its heads or completion records may lack anything, so only a snapshot mends it. If a majority have such blocks in one shard, and the sound copy is beyond their long logs, a recovery starts from the sound one,
+and says from when writes may be missing. The damaged copies may still have most of those writes. To join them, a store would have to remember the range of keys that it has lost, through all later merges, and take those rows from a copy that has applied exactly as much.
+That was not built. To take the rows from the old copy instead would mix two moments, and could apply a retry or a follow-up twice.
+
+**Cost.** One round trip for each hole. While a shard with a bad event file waits to be mended, its node gains an event file with each checkpoint, and erases nothing from those of an unfinished merge.
 
 **Test.** `TestAReplicaBeyondTheLongLogFillsTheHolesOfTheOthers` and `TestHolesAreNotFilledFromAnEarlierHistoryOfTheirName` on real nodes. They delete the long logs, in place of waiting for them to move on.
+`TestCopiesWithBadBlocksInEventFilesMendEachOther` has bad blocks, and so do `TestABadBlockInAnEventFileCostsOnlyItsEvents` and `TestNoRunsAreMergedOverABadBlockOfAShardWithRemains` in `store`.

@@ -141,7 +141,7 @@
 // the shards that may be in it (salvage.go). A bad manifest or a missing file costs the whole store.
 //
 // The scrub then follows every pointer, and so does the receiver of a snapshot before it installs that (holes.go).
-// A pointer that finds no events costs only its shard.
+// A pointer that finds no events costs only its shard. A bad pack of an event file leaves no more than such pointers.
 //
 // # Locks
 //
