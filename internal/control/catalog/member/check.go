@@ -48,10 +48,13 @@ func checkFiles(spec Spec) error {
 		// It knows of no peers, so none would tell it if it has been removed. It is still a learner, so none needs it.
 		return damage{errors.New("it was stopped before it had any entry")}
 	}
-	if err := checkDatabase(datadir.ToBackendFileName(spec.Dir)); err != nil {
+	database := datadir.ToBackendFileName(spec.Dir)
+	used, err := checkDatabase(database)
+	if err != nil {
 		return damage{fmt.Errorf("database: %w", err)}
 	}
-	return nil
+	// The rest is a hole, which etcd would read in as it maps the file. On a tmpfs that takes megabytes of the disk.
+	return os.Truncate(database, used)
 }
 
 // readLog verifies the log's checksums, and says where it ends. A torn last
@@ -85,8 +88,8 @@ func readLog(dir string) (last uint64, voted bool, err error) {
 }
 
 // checkDatabase walks bbolt's pages. They have no checksums, so this finds
-// broken structure only; the catalog's one value carries its own checksum.
-func checkDatabase(path string) (err error) {
+// broken structure only; the catalog's one value carries its own checksum. It returns the size of the pages in use.
+func checkDatabase(path string) (used int64, err error) {
 	debug.SetPanicOnFault(true) // the file is mapped, and may have been cut short
 	defer func() {
 		if r := recover(); r != nil {
@@ -95,17 +98,19 @@ func checkDatabase(path string) (err error) {
 	}()
 	db, err := bolt.Open(path, 0o600, &bolt.Options{ReadOnly: true})
 	if err != nil {
-		return err
+		return 0, err
 	}
 	defer db.Close()
-	return db.View(func(tx *bolt.Tx) error {
-		if info, err := os.Stat(path); err != nil || info.Size() < tx.Size() {
+	err = db.View(func(tx *bolt.Tx) error {
+		used = tx.Size()
+		if info, err := os.Stat(path); err != nil || info.Size() < used {
 			return errors.New("the file is cut short")
 		}
 		return tx.ForEach(func(_ []byte, b *bolt.Bucket) error {
 			return b.ForEach(func(_, _ []byte) error { return nil })
 		})
 	})
+	return used, err
 }
 
 // keepMark records how far the log has reached, until it fails to.
