@@ -35,6 +35,23 @@ func TestTheOwnerMendsBothItsFollowers(t *testing.T) {
 	})
 }
 
+// A node gives a replica up while it runs, if that has holes.
+func TestAnOwnerThatIsLostWhileItRunsLosesNoWrite(t *testing.T) {
+	tell(t, 3, func(s script) {
+		owner, follower, _ := s.cast()
+		wr := s.apply(owner)
+		s.submitWrite(owner, s.stamped(owner))
+		for _, m := range []*machine{owner, follower} {
+			m.process.between(func() { m.process.core.Lose(0) })
+		}
+		s.until("both are lost", func() bool { return owner.process.core.Replica(0).Lost() && follower.process.core.Replica(0).Lost() })
+		s.False(owner.process.core.Replica(0).Owns())
+		s.awaitMended(owner, follower)
+		s.rest()
+		s.replays(owner, wr)
+	})
+}
+
 // A node of version 1.4.0 sends a snapshot only as the owner.
 func TestALostReplicaElectsTheSoundOneThatMendsIt(t *testing.T) {
 	tell(t, 3, func(s script) {
