@@ -201,6 +201,11 @@ func TestAnUpgradeSetsNoHarmedNodeAside(t *testing.T) {
 		node.Argv[0] = binary
 		q.restart(node)
 		q.requireNothingSetAside()
+		if i == 0 {
+			require.Contains(t, q.verb(node, "status"), "3 shards lack events on n1")
+			require.Contains(t, q.verb(node, "shard", "list"), "lacks events on n1")
+			begin(t, nil, "node", "may-stop", "--wait", "n2", "--addr", node.URL()).succeeds()
+		}
 	}
 	for _, node := range q.Nodes() {
 		q.awaitLogged(node, "replacing the shards that lack events")

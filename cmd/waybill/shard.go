@@ -64,6 +64,8 @@ func printShards(w io.Writer, shards []admin.Shard) {
 			note = "down or behind on " + strings.Join(s.Missing, ",")
 		case len(s.Searching) > 0:
 			note = "being searched for damage on " + strings.Join(s.Searching, ",")
+		case len(s.Harmed) > 0:
+			note = "lacks events on " + strings.Join(s.Harmed, ",") + " until the upgrade ends"
 		case len(s.Seating) > 0:
 			note = "the catalog waits for its member on " + strings.Join(s.Seating, ",")
 		case s.SeatsLacking > 0:

@@ -80,6 +80,9 @@ func printStatus(w io.Writer, s diagnosedStatus) {
 	if s.ShardsLent > 0 {
 		fmt.Fprintf(w, "owners\t%d shards are not with their preferred owners\n", s.ShardsLent)
 	}
+	for _, name := range slices.Sorted(maps.Keys(s.Harmed)) {
+		fmt.Fprintf(w, "harmed\t%d shards lack events on %s, and are mended once their other nodes are upgraded. Replace no disk until then\n", s.Harmed[name], name)
+	}
 	for _, zone := range slices.Sorted(maps.Keys(s.OnOneZone)) {
 		const named = 10
 		shards := s.OnOneZone[zone]

@@ -81,6 +81,7 @@ func (n *Node) serveReport(w http.ResponseWriter, r *http.Request) {
 	report.Cluster, report.Version, report.Reads = n.catalog.Map().ID, n.config.Version, cluster.EnabledFormat()
 	report.Member = n.catalog.Member()
 	report.Searching, report.Damaged = !n.checked(), n.store.Damaged()
+	report.Harmed = n.store.InUseWithHoles()
 	report.SetAside = new(n.hasSetAside.Load())
 	report.NoRoomFor = n.misfits.list(n.mono())
 	report.WantsMemory = memoryWanted(n.store.Memory())

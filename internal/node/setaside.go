@@ -70,7 +70,7 @@ func (n *Node) makeRoom(ctx context.Context, failure error) error {
 // would be never, so there a majority of each shard will do: it has all of that shard's writes.
 func mayDrop(seen *survey.Survey, filling bool) bool {
 	return seen.All(func(shard int) bool {
-		return seen.Settled(shard) || filling && seen.Serves(shard) && len(seen.Searching(shard)) == 0
+		return seen.Settled(shard) || filling && seen.Serves(shard) && len(seen.Searching(shard))+len(seen.Harmed(shard)) == 0
 	})
 }
 

@@ -12,7 +12,7 @@
 A call that is refused as its owner's disk is full is now told so.
 
 With such bursts on real nodes, one run of 4 met the last byte before the fix, and none of 14 after it. But four of those still ended inside the reserve, one with 104 kB free.
-That was not traced. A likely cause is that a follower takes one whole message while it has any room. A merge may also take three quarters of what is free. [The ballast](../ballast.md) now lies behind the reserve for both.
+A follower takes one whole message while it has any room, and a checkpoint may use the reserve (see below). A merge may also take three quarters of what is free. [The ballast](../ballast.md) now lies behind the reserve for both.
 
 **Not built.** To bound admission's bytes by that room. Those count reads' answers too, so reads would slow down long before the disk is full.
 
@@ -23,3 +23,9 @@ That was not traced. A likely cause is that a follower takes one whole message w
 
 **Tried since.** A follower refused any message of over a quarter of its room, where it now takes one of any size. The script still left 1,208 kB, in both of two runs, just as without the change.
 So that message is not the whole cause. Three of the simulator's seeds with full disks also stopped mending.
+
+**Traced.** With the size of each folder beside it, the script's low point is a checkpoint, and no message. The node had taken 1 MB of writes while it had room. The filler then took the room that was counted for their checkpoint,
+and that drew 1,012 kB on the reserve, as `holdsCheckpoint` lets it. Two entries of 256 kB alone had left 1,636 kB.
+
+So the script would pass if a checkpoint could use only a quarter of the reserve. That was not built: only a checkpoint lets a full node drop its log and its deleted records, so one that had passed the mark could never free itself.
+As it is, the node stayed up in every run, with its ballast still behind the reserve.

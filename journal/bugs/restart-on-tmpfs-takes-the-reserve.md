@@ -1,6 +1,6 @@
 # restart-on-tmpfs-takes-the-reserve
 
-**State.** Open.
+**State.** Fixed.
 
 **Found by** an independent test of the operator's tools. Another traced it.
 
@@ -8,6 +8,9 @@
 
 **Cause.** etcd's database is a sparse file, which it maps with `MAP_POPULATE`. tmpfs gives blocks to such holes, so two restarts took the file from 36 to 4,620 kB.
 
-**No fix was tried.** The flag is etcd's, and tmpfs keeps nothing through a reboot anyway.
+**Fix.** The flag is etcd's. But the check before each start already knows how many pages are in use, and now cuts the file to those (`member/check.go`). etcd's own snapshots have that shape, and it grows the file again as it needs to.
+The script that first showed the bug then left 2,896 kB free of 2,930.
 
-**Test.** `test/known/restart-on-tmpfs-takes-the-reserve` is expected to fail.
+**Cost.** One truncation at each start of the catalog's member.
+
+**Test.** `TestAStartLeavesNoHoleInTheDatabase` in `control/catalog/member`.

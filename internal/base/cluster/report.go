@@ -39,6 +39,8 @@ type Report struct {
 	Member    Member `json:"member,omitempty"`
 	// Damaged has in order the shards whose copies in its store wait to be replaced.
 	Damaged []uint32 `json:"damaged,omitempty"`
+	// Harmed has in order those whose copies lack events, and serve on until their other members are upgraded.
+	Harmed []uint32 `json:"harmed,omitempty"`
 	// SetAside says whether its directory holds data that was set aside. Programs up to 1.4.0 don't say.
 	SetAside *bool `json:"set_aside,omitempty"`
 	// DiskStuck is true while its own disk ends no sync, answers no read, or is too far behind for any write.

@@ -41,3 +41,15 @@ func damagedCopies(state *catalog.State, seen *survey.Survey) (problems []string
 	}
 	return problems
 }
+
+func harmedCopies(state *catalog.State, seen *survey.Survey) (counts map[string]int) {
+	for node, report := range seen.Reports {
+		if len(report.Harmed) > 0 {
+			if counts == nil {
+				counts = map[string]int{}
+			}
+			counts[state.NameOf(node)] = len(report.Harmed)
+		}
+	}
+	return counts
+}

@@ -53,12 +53,14 @@ type Shard struct {
 	Placed    bool     `json:"placed"`
 	Missing   []string `json:"missing,omitempty"`
 	Searching []string `json:"searching,omitempty"`
+	// Harmed are the voters whose copies lack events, and are mended once the other members are upgraded.
+	Harmed []string `json:"harmed,omitempty"`
 	// Seating are the nodes, of any shard, that are silent or have yet to fill their seats in the catalog. SeatsLacking counts the seats that no node has.
 	Seating      []string `json:"seating,omitempty"`
 	SeatsLacking int      `json:"seats_lacking,omitempty"`
 	// NoRoom are the nodes whose disks could not take it lately. That may have called a move off.
 	NoRoom []string `json:"no_room,omitempty"`
-	// Settled is the all-clear: it is placed, no voter is missing or searching, and the catalog has all its seats filled.
+	// Settled is the all-clear: it is placed, no voter is missing, searching or harmed, and the catalog has all its seats filled.
 	Settled bool    `json:"settled"`
 	Pinned  bool    `json:"pinned,omitempty"`
 	Load    float64 `json:"load"`
@@ -146,7 +148,7 @@ func describeShard(state *catalog.State, seen *survey.Survey, i int) Shard {
 		Placement: names(state, state.Placements[i].Nodes), Revision: state.Placements[i].Revision,
 		Placed: seen.Placed(i), Missing: names(state, seen.Missing(i)), Searching: names(state, seen.Searching(i)),
 		Seating: names(state, seen.Seating), Settled: seen.Settled(i), Pinned: pinned, Load: shard.Load, FollowUps: shard.FollowUps,
-		NoRoom: noRoom, SeatsLacking: seen.SeatsLacking,
+		Harmed: names(state, seen.Harmed(i)), NoRoom: noRoom, SeatsLacking: seen.SeatsLacking,
 	}
 }
 

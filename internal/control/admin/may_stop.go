@@ -57,7 +57,7 @@ func clearance(req StopRequest, state *catalog.State, seen *survey.Survey, statu
 		answer.NotYet = strings.Join(status.Problems, "; ")
 	case status.ShardsMoving > 0:
 		answer.NotYet = fmt.Sprintf("%d of %d shards are moving", status.ShardsMoving, status.Shards)
-	case !seen.All(seen.Settled):
+	case !seen.All(seen.StandsRestarts):
 		answer.NotYet = "a shard or the catalog is short of a member"
 	default:
 		answer.Clear, err = true, checkMajoritiesStay(state, stopping)

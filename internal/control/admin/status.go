@@ -36,6 +36,8 @@ type Status struct {
 	Slow map[string]string `json:"slow,omitempty"`
 	// WantMemory has the nodes whose filters and indexes do not fit, with a budget that would do. That too leaves it Healthy, as the cure is a restart.
 	WantMemory map[string]uint64 `json:"want_memory,omitempty"`
+	// Harmed counts, by node, the copies that lack events and serve on. It is Healthy, or the upgrade that mends them could not go on.
+	Harmed map[string]int `json:"harmed,omitempty"`
 	// OnOneZone has, by zone, the shards that its loss would stop, though they could be placed better. Nothing is down, so it is still Healthy.
 	OnOneZone map[string][]int `json:"on_one_zone,omitempty"`
 
@@ -141,6 +143,7 @@ func sumUp(state *catalog.State, seen *survey.Survey, health catalog.Health) Sta
 	}
 	status.Readable, _ = readable(seen)
 	status.Copies, status.OnOneZone = copies(state, seen), state.ShardsOnOneZone()
+	status.Harmed = harmedCopies(state, seen)
 	status.Slow, status.WantMemory = slowNodes(state, seen), wantedMemory(state, seen)
 	status.LongLog, status.KeepLog = sumUpLongLogs(seen), state.KeepLog.String()
 	for _, report := range seen.Reports {

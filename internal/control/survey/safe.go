@@ -64,6 +64,14 @@ func (s *Survey) Searching(shard int) []cluster.NodeID {
 	return slices.DeleteFunc(slices.Clone(s.Shards[shard].Voters), func(id cluster.NodeID) bool { return !s.Reports[id].Searching })
 }
 
+// Harmed lists a shard's voters that serve, though their copies lack events.
+func (s *Survey) Harmed(shard int) []cluster.NodeID {
+	return slices.DeleteFunc(slices.Clone(s.Shards[shard].Voters), func(id cluster.NodeID) bool {
+		_, harmed := slices.BinarySearch(s.Reports[id].Harmed, uint32(shard))
+		return !harmed
+	})
+}
+
 // Cuts returns the pairs of nodes that share shards and are ready, but do not hear each other. Each has its lower node first.
 // Their shards have all their replicas, and yet would not outlast the loss of the owner.
 func (s *Survey) Cuts() (pairs [][2]cluster.NodeID) {
@@ -90,7 +98,10 @@ func (s *Survey) CountSeats(seats []cluster.NodeID) *Survey {
 }
 
 // Settled reports whether a shard can stand the loss of as many disks as is promised, and the catalog with it.
-func (s *Survey) Settled(shard int) bool {
+func (s *Survey) Settled(shard int) bool { return s.StandsRestarts(shard) && len(s.Harmed(shard)) == 0 }
+
+// StandsRestarts is Settled for nodes that stop and keep their disks. Harmed copies are mended only by such restarts.
+func (s *Survey) StandsRestarts(shard int) bool {
 	return s.Whole(shard) && len(s.Searching(shard)) == 0 && len(s.Seating)+s.SeatsLacking == 0
 }
 
