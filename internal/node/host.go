@@ -32,6 +32,8 @@ type host struct {
 	workers *workers
 	// lastTurn is the last that the workers have been run for.
 	lastTurn time.Duration
+	// inLanes is how long the present round's lanes have run, without the waits for a worker to start.
+	inLanes time.Duration
 	cold     coldSpells
 
 	outgoing []outgoing
@@ -151,14 +153,15 @@ func (h *host) do(work func() error, done func()) {
 // Parallel calls for help once a round would not end before the next is due. While there are turns it calls sooner, as few
 // rounds are then long, and a write waits for three of those. A turn is then like the last turn, and other rounds like no other.
 func (h *host) Parallel(n int, work func(i int)) {
+	began, pool, share := h.node.mono(), h.workers, pace.MinRound/2
 	switch turn, lap := h.node.core.Turn(); {
 	case lap == 0:
-		h.workers.run(n, max(h.node.pacer.Pacing().Round, pace.MinRound), work)
+		share = max(h.node.pacer.Pacing().Round, pace.MinRound)
 	case turn != h.lastTurn:
 		h.lastTurn = turn
-		h.workers.run(n, pace.MinRound/2, work)
 	default:
-		fresh := workers{jobs: h.workers.jobs}
-		fresh.run(n, pace.MinRound/2, work)
+		pool = &workers{jobs: h.workers.jobs}
 	}
+	pool.run(n, share, work)
+	h.inLanes += min(h.node.mono()-began, pool.last)
 }

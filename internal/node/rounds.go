@@ -66,6 +66,7 @@ func (n *Node) runRounds() {
 		in.Mono, in.Wall = n.clocks.read()
 		in.Boot = rundir.SinceBoot()
 		in.Took, in.Taken, in.Unread = took, n.rivals.Taken(), n.front.Behind()
+		in.Beside, n.host.inLanes = max(took-n.host.inLanes, 0), 0
 		in.Lap, in.Space = pacing.Lap(), n.room.Load()
 		in.ReadWait, in.DiskShort = n.disk.reads.wait(in.Mono), n.host.disk.Short(in.Mono, pacing)
 		if err := n.core.Round(&in); err != nil {

@@ -40,8 +40,10 @@ type roundWork struct {
 }
 
 // ranRound notes a round's time and work. Only rounds age the sums, as rest tells nothing of their cost.
-func (l *limits) ranRound(now, took time.Duration, work roundWork) {
+func (l *limits) ranRound(now, took, beside time.Duration, work roundWork) {
 	span := max(20*roundTime, 4*l.overhead.roundTime())
+	l.overhead.noteSeen(beside, work.limited)
+	took -= beside
 	admitted := float64(work.admitted)
 	if took > span { // The process was paused.
 		took, admitted = span, admitted*float64(span)/float64(took)
@@ -55,7 +57,7 @@ func (l *limits) ranRound(now, took time.Duration, work roundWork) {
 }
 
 // perRound returns the work of a full round.
-func (l *limits) perRound() int { return l.workIn(l.overhead.roundTime() - l.overhead.time) }
+func (l *limits) perRound() int { return l.workIn(l.overhead.roundTime() - l.overhead.total()) }
 
 // workIn returns the work that takes so much time beside the overhead, within the bounds for one round.
 func (l *limits) workIn(length time.Duration) int {

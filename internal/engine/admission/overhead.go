@@ -9,6 +9,8 @@ import (
 const (
 	// A round lasts overheadMultiple times its overhead, if that is longer than roundTime. Calls then get two thirds of the node.
 	overheadMultiple = 3
+	// seenRounds is about how many rounds the host's word counts for.
+	seenRounds = 4
 	// trialRounds is how many a trial lasts. The first does not count, as it finishes what a full round began.
 	trialRounds = 9
 	// roundsBeforeTrial lets a burst pass, and the limit grow into what the last trial found.
@@ -20,10 +22,12 @@ const (
 // overhead is the time that a round takes whatever it admits: for the packets of many peers, say, or waiting for a processor.
 // If it were charged to the calls, each smaller round would make them look dearer, and the next round smaller still.
 //
-// Full rounds all look alike, so they can't tell an overhead from dear calls. While the rounds' limit keeps calls
-// waiting, a trial therefore halves it now and then. The time that does not fall with the work is the overhead.
+// The host sees most of it, and says so at once. The rest is hidden among the calls' own time. Full rounds all
+// look alike, so they can't tell that from dear calls. While the rounds' limit keeps calls waiting, a trial
+// therefore halves it now and then. The time that does not fall with the work is the hidden overhead.
 type overhead struct {
-	time time.Duration
+	// seen counts only while the limit keeps calls waiting. The sums below leave it out, and time is the hidden part.
+	seen, time time.Duration
 	// usual fades, and has the rounds outside trials. halved has those of the present trial.
 	usual, halved roundSums
 	// left counts the rounds that the trial has yet to end.
@@ -40,12 +44,22 @@ func (s roundSums) mean() (took, admitted float64) {
 
 func (o *overhead) inTrial() bool { return o.left > 0 }
 
-// roundTime returns how long a full round should take. Its calls never hold it up for more than a heartbeat.
-func (o *overhead) roundTime() time.Duration {
-	return max(roundTime, min(overheadMultiple*o.time, o.time+timeout.Heartbeat))
+func (o *overhead) total() time.Duration { return o.seen + o.time }
+
+// noteSeen trims its sample, as the process may have been paused.
+func (o *overhead) noteSeen(beside time.Duration, limited bool) {
+	if !limited {
+		beside = 0
+	}
+	o.seen += (min(beside, timeout.Heartbeat) - o.seen) / seenRounds
 }
 
-func (o *overhead) prolonged() time.Duration { return o.roundTime() - max(roundTime, o.time) }
+// roundTime returns how long a full round should take. Its calls never hold it up for more than a heartbeat.
+func (o *overhead) roundTime() time.Duration {
+	return max(roundTime, min(overheadMultiple*o.total(), o.total()+timeout.Heartbeat))
+}
+
+func (o *overhead) prolonged() time.Duration { return o.roundTime() - max(roundTime, o.total()) }
 
 // ranUsual takes a round outside a trial. If limited, it left calls waiting that only the rounds' limit kept out.
 func (o *overhead) ranUsual(now, took, span time.Duration, admitted float64, limited bool) {

@@ -89,8 +89,8 @@ func (q *Queue) NewAllowance() *Allowance {
 
 // Round is what the queue must know of a round that begins.
 type Round struct {
-	// Took is how long the last one ran.
-	Took time.Duration
+	// Took is how long the last one ran. Beside is a part of that in which it worked on no calls.
+	Took, Beside time.Duration
 	// Received is how many bytes this one has from other nodes.
 	Received int
 	// Parked is the work that waits for shards to have owners.
@@ -104,7 +104,7 @@ type Round struct {
 // Begin admits the oldest calls, and calls granted for each shard that gets some.
 func (q *Queue) Begin(round Round, granted func(*Shard)) {
 	now := q.now.Mono
-	q.limits.ranRound(now, round.Took, q.worked)
+	q.limits.ranRound(now, round.Took, round.Beside, q.worked)
 	q.limits.finish(0, now-q.began)
 	q.worked, q.began, q.congested = roundWork{received: round.Received / call.BytesPerWork}, now, round.Congested
 	if now-q.reviewed >= timeout.Overloaded {
