@@ -36,7 +36,9 @@ type conn struct {
 		// gathered counts the frames in unsent that wait for the timer.
 		gathered int
 		timer    *time.Timer
-		broken   bool
+		// The most urgent of them may wait so long from then.
+		wait, waitsFrom time.Duration
+		broken          bool
 		// first is the tag of the first frame in unsent.
 		first uint64
 		turns turns

@@ -13,10 +13,15 @@ func (c *conn) gather(wait time.Duration) bool {
 	if wait == 0 || c.mu.gathered+1 == enoughFrames || len(*c.mu.unsent) >= enoughBytes {
 		return false
 	}
-	if c.mu.gathered++; c.mu.gathered > 1 {
+	if c.mu.gathered++; c.mu.gathered > 1 && wait >= c.mu.wait {
 		return true
 	}
-	if wait = c.mu.turns.stretch(c.driver.config.clock(), wait); c.mu.timer == nil {
+	now := c.driver.config.clock()
+	if c.mu.gathered > 1 && now+wait >= c.mu.waitsFrom+c.mu.wait {
+		return true
+	}
+	c.mu.wait, c.mu.waitsFrom = wait, now
+	if wait = c.mu.turns.stretch(now, wait); c.mu.timer == nil {
 		c.mu.timer = time.AfterFunc(wait, c.flushGathered)
 	} else {
 		c.mu.timer.Reset(wait)

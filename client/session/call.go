@@ -72,6 +72,7 @@ type Call struct {
 
 	heapIndex           int
 	firstSentAt, sentAt time.Duration
+	gathersUntil        time.Duration // at the latest, if it waits on its link for its predecessor's answer
 	due                 time.Duration // the earliest next attempt, or 0
 	avoid               *node         // that sent the latest attempt elsewhere
 	refusals            uint8         // for the backoff

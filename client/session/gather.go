@@ -14,6 +14,8 @@ const (
 	busyGaps = 8
 	// Answers queue if they are this many of the longest waits late.
 	queuedWaits = 3
+	// maxLaneGather bounds the wait of a write that follows a late one.
+	maxLaneGather = 500 * time.Millisecond
 	// peakMemory is how long a number of open calls is remembered, at least.
 	peakMemory = 500 * time.Millisecond
 )
@@ -70,6 +72,11 @@ func (s *Session) dispatch(w *Call, link *Link) {
 		return
 	}
 	wait := link.flow.wait(s.now)
+	if late := s.laneWait(w, link); late > 0 {
+		w.gathersUntil = s.now + late
+		link.conn.Send(&w.Request, late)
+		return
+	}
 	if s.expectsMore(wait) {
 		link.conn.Send(&w.Request, wait)
 		s.links.gathering = s.links.gathering || wait > 0
@@ -77,6 +84,20 @@ func (s *Session) dispatch(w *Call, link *Link) {
 	}
 	link.conn.Send(&w.Request, 0)
 	s.flushGathered()
+}
+
+// laneWait returns how long a write may wait because its lane is late at a node that is short of CPU. It can't apply before
+// its predecessor, whose answer ends the wait. Each of many clients sends a hot shard too few writes for a short wait
+// to find them company. This way their packets get fuller as the owner falls behind, and so it catches up.
+func (s *Session) laneWait(w *Call, link *Link) time.Duration {
+	if link.flow.asked == 0 || w.earlier == nil || w.earlier.link != link || w.lane.first.Attempts == 0 {
+		return 0
+	}
+	late := s.now - w.lane.first.firstSentAt - s.pace.roundTrip
+	if late <= queuedWaits*maxGather {
+		return 0
+	}
+	return min(late, maxLaneGather)
 }
 
 // noteUnsent is for a new call that can't be sent yet. It may be the last all the same, and be waiting for one that gathers.

@@ -205,6 +205,8 @@ func (s *Session) forget(w *Call, recorded bool) {
 	case next.behind, !recorded && next.link != nil && next.isWrite() && next.Write.After != next.After():
 		// In the second case the copy that is out waits for a record that may never be written.
 		s.sendAt(next, s.now)
+	case next.link != nil && s.now < next.gathersUntil:
+		next.link.conn.Flush()
 	}
 }
 
