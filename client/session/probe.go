@@ -78,6 +78,7 @@ type probe struct {
 	// the call, so that callers who give up early do not hide a dead node.
 	askedAt    time.Duration
 	answeredAt time.Duration
+	took       time.Duration // by the latest final answer
 	pingedAt   time.Duration
 	pings      uint8         // since anything was heard, and one more once the connection is condemned
 	quietUntil time.Duration // set by the node
@@ -122,7 +123,16 @@ func (l *Link) probeAt(pace *pace) time.Duration {
 	if oldest := l.out.first; oldest != nil {
 		gap = min(max(gap, (since-oldest.firstSentAt)/patienceShare), slowestProbe)
 	}
-	return max(since+gap, p.quietUntil)
+	return max(since+gap, p.quietUntil, l.keepsItsPaceUntil())
+}
+
+// keepsItsPaceUntil spares pings to a node that is short of CPU, while it goes on answering and no call is much later
+// than the last. All its answers are late once it falls behind, and a ping costs it as much as a request.
+func (l *Link) keepsItsPaceUntil() time.Duration {
+	if l.flow.asked == 0 || l.out.first == nil {
+		return 0
+	}
+	return min(l.out.first.sentAt+2*l.probe.took, l.probe.answeredAt+slowestProbe)
 }
 
 func (s *Session) probeLinks() {

@@ -111,6 +111,7 @@ func (s *Session) takeAnswer(w *Call, link *Link, r *api.Response) {
 	case isFinal(w, r, answer):
 		if latest && !w.awaitsEvent() {
 			s.pace.measure(askedAt, s.now)
+			link.probe.took = s.now - askedAt
 		}
 		link.throttle.answered(s.now - askedAt)
 		s.stamper.follow(r.Now, s.now)
