@@ -2,6 +2,7 @@ package session
 
 import (
 	"strings"
+	"time"
 
 	"github.com/kamstrup/intmap"
 )
@@ -21,6 +22,9 @@ type lane struct {
 	// out counts the calls that are on a link, and held waits for there to be fewer (share.go).
 	out  int
 	held *Call
+	// most bounds out since the owner refused a write for want of room, at cutAt. It is 0 until then.
+	most  int
+	cutAt time.Duration
 	// stuck says that a write got a refusal that is likely to last, and none has had a final answer since.
 	stuck bool
 }
@@ -87,7 +91,7 @@ func (ls *lanes) laneOf(w *Call) *lane {
 	} else {
 		l = new(lane)
 	}
-	l.key, l.stuck = key, false
+	l.key, l.stuck, l.most, l.cutAt = key, false, 0, 0
 	ls.list(l)
 	return l
 }

@@ -114,6 +114,7 @@ func (s *Session) takeAnswer(w *Call, link *Link, r *api.Response) {
 			link.probe.took = s.now - askedAt
 		}
 		link.throttle.answered(s.now - askedAt)
+		w.lane.answered(s.now - askedAt)
 		s.stamper.follow(r.Now, s.now)
 		s.noteService(w, link)
 		s.recall(w)

@@ -61,6 +61,8 @@ func (s *Session) takeRefusal(w *Call, r *api.Response, cause api.Cause) {
 		}
 		s.refreshWithin(refreshAfterTrouble)
 		s.lookAround()
+	case api.Cause_OVERLOADED:
+		s.cutLane(w)
 	case api.Cause_WAITING:
 		failures = 1 // It is not w that has failed, and the lane now holds it back as long as need be.
 		if w.state == active && w.lacksPredecessor() {

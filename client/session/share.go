@@ -49,9 +49,28 @@ func (s *Session) standAside(w *Call) {
 	}
 }
 
-// exceedsShare reports whether a benched write must wait for an answer in its lane. It has then seen to w.
+// cutLane halves what a lane may have out, as the owner has had no room for w. The writes behind w could only be refused too.
+// One hot shard does not make its node send notices, so no throttle would hold them back.
+func (s *Session) cutLane(w *Call) {
+	if l := w.lane; l != nil && w.sentAt >= l.cutAt {
+		l.most, l.cutAt = max(l.out/2, leastOut), s.now
+	}
+}
+
+// answered opens a place for each prompt answer, as a throttle does.
+func (l *lane) answered(took time.Duration) {
+	if l != nil && l.most > 0 && took < promptly {
+		l.most++
+	}
+}
+
+// exceedsShare reports whether a write must wait for an answer in its lane. It has then seen to w.
 func (s *Session) exceedsShare(w *Call) bool {
-	if !w.benched || !w.isWrite() || w.earlier == nil || !s.sharesPlaces() || w.lane.out < s.share(w.lane, s.freePlaces()) {
+	if !w.isWrite() || w.earlier == nil {
+		return false
+	}
+	l := w.lane
+	if cut := l.most > 0 && l.out >= l.most; !cut && (!w.benched || !s.sharesPlaces() || l.out < s.share(l, s.freePlaces())) {
 		return false
 	}
 	w.behind, w.lane.held = true, w
