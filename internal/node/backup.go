@@ -206,6 +206,16 @@ func (t *transfer) sendLog() error {
 	if err != nil {
 		return err
 	}
+	// This comes after the reading, so that it covers all that was read.
+	steady, err := ask(t.ctx(), n, func(c *core.Core) (after []uint64) {
+		for _, id := range shards {
+			after = append(after, c.SteadyAfter(id))
+		}
+		return after
+	})
+	if err != nil {
+		return err
+	}
 	out, layout, progress := t.stream(), n.catalog.Map(), make([]feed.Progress, len(cursors))
 	var runs []byte
 	for i, at := range cursors {
@@ -217,7 +227,7 @@ func (t *transfer) sendLog() error {
 		case status == longlog.Elsewhere:
 			progress[i].Gone = layout.Generation(at.Shard) > at.Generation
 		default:
-			runs, progress[i] = appendRun(runs, at, found[i], passed[at.Shard], len(layout.Nodes))
+			runs, progress[i] = appendRun(runs, at, found[i], passed[at.Shard], len(layout.Nodes), steady[i])
 		}
 	}
 	if err := errors.Join(out.JSON(feed.LogHead{Format: n.dataFormat(), Progress: progress}), out.Message(runs)); err != nil {
@@ -230,14 +240,14 @@ func (t *transfer) sendLog() error {
 func extractSize(memory int64) int { return int(min(memory/64, 32<<20)) }
 
 // appendRun encodes what was found from a cursor on, in a cluster of so many nodes. Passed says that its replica has passed a barrier.
-func appendRun(runs []byte, at feed.Cursor, found longlog.Run, passed bool, nodes int) ([]byte, feed.Progress) {
+func appendRun(runs []byte, at feed.Cursor, found longlog.Run, passed bool, nodes int, steadyAfter uint64) ([]byte, feed.Progress) {
 	more := at.Next+uint64(len(found.Entries)) <= found.Last
 	run, progress := feed.Run{Cursor: at}, feed.Progress{More: more, Current: passed && !more}
 	for number, stored := range found.Entries {
 		e := feed.Entry{Data: stored.Writes()}
 		if len(e.Data) > 0 {
 			times := entry.Read(e.Data).Times
-			e.Time, progress.Leaps = times.Time, at.Pass(&times, nodes, progress.Leaps)
+			e.Time, progress.Leaps = times.Time, at.Pass(&times, nodes, steadyAfter, progress.Leaps)
 			progress.Count, progress.Time, progress.Outran = number+1, e.Time, at.Outran
 		}
 		run.Entries = append(run.Entries, e)

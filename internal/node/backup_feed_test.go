@@ -20,7 +20,7 @@ func TestANodeTellsABackupOfTheLeapsInItsLog(t *testing.T) {
 		for _, times := range logged {
 			found.Entries = append(found.Entries, longlog.Entry{Stored: entry.AppendTimes([]byte{0}, times)})
 		}
-		_, progress := appendRun(nil, at, found, true, 3)
+		_, progress := appendRun(nil, at, found, true, 3, 0)
 		at.Outran = progress.Outran
 		return progress.Leaps
 	}

@@ -36,7 +36,7 @@ func TestNothingIsCutOrRestoredInsideALeap(t *testing.T) {
 		for i, times := range logged {
 			c := worker.shards[i].cursor
 			cursors = append(cursors, c)
-			leaps := c.Pass(&times, 3, nil)
+			leaps := c.Pass(&times, 3, 0, nil)
 			p.got[c.Shard] = feed.Progress{Count: 1, Current: true, Time: times.Time, Outran: c.Outran, Leaps: leaps}
 			p.trips[c.Shard] = trip{asked, asked.Add(took)}
 		}

@@ -19,3 +19,6 @@ func (r *Replica) RaiseBarrier() (Barrier, bool) {
 func (r *Replica) Passed(b Barrier) bool {
 	return r.state.Applied.Term == b.last.Term && r.state.Applied.Index > b.last.Index
 }
+
+// OwnedAfter returns a shard time. All entries with a later one are the present owner's.
+func (r *Replica) OwnedAfter() uint64 { return r.leader.ownership.began }

@@ -17,6 +17,8 @@ type ownership struct {
 
 	// owner has the calls in progress. It lasts until the term ends, or a transfer begins.
 	owner *owner.Owner
+	// began is the shard's time before the owner's first entry.
+	began uint64
 	// suspended is set while the owner has no lease. It then has no calls and proposes nothing. Nobody
 	// else can add to the log in its term, so all that it knows stays true while it hears of each commit.
 	suspended bool
@@ -55,7 +57,7 @@ func (o *ownership) begin() {
 	generation := o.state.Replica.Generation()
 	start.Lineage, start.Term, start.FirstTerm = o.lineage(generation), o.raft.Term(), membership.FirstTerm(generation)
 	start.Parent, start.Got, start.Locking = o.state.Parent, *o.got, o.state.Locking
-	o.owner = owner.New(&o.env.Owners, o.state.Shard, start)
+	o.owner, o.began = owner.New(&o.env.Owners, o.state.Shard, start), start.Times.Time
 	o.countVoters()
 	o.archiveTerms()
 	o.env.Stats.Ownerships++

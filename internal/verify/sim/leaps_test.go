@@ -13,11 +13,15 @@ import (
 
 // leapsAfter returns those that a backup finds in the logs, if it has followed them since before a time.
 func (s script) leapsAfter(began uint64) (leaps backup.Leaps) {
-	for _, l := range s.ledgers {
+	for shard, l := range s.ledgers {
 		var cursor backup.Cursor
+		var steadyAfter uint64
+		if owner := s.owner(uint32(shard)); owner != nil {
+			steadyAfter = owner.process.core.SteadyAfter(uint32(shard))
+		}
 		for _, index := range slices.Sorted(maps.Keys(l.entries)) {
 			times := &l.entries[index].times
-			if with := cursor.Pass(times, len(s.machines), leaps); times.Time > began {
+			if with := cursor.Pass(times, len(s.machines), steadyAfter, leaps); times.Time > began {
 				leaps = with
 			}
 		}
@@ -80,4 +84,33 @@ func TestAFailoverPassesForNoLeap(t *testing.T) {
 		s.keepsTimeUnderWrites(follower, 15*time.Second)
 		s.Empty(s.leapsAfter(began))
 	})
+}
+
+func TestAStarvedOwnerAndItsHeirPassForNoLeap(t *testing.T) {
+	for _, stall := range []time.Duration{300 * time.Millisecond, 700 * time.Millisecond, 1300 * time.Millisecond} {
+		t.Run(stall.String(), func(t *testing.T) {
+			tell(t, 10, func(s script) {
+				s.place(0, 1, 2, 3)
+				s.runFor(20 * time.Second)
+				owner, heir := s.machine(1), s.machine(2)
+				began := s.apply(owner).recorded.entry.times.Time
+				// Its packets leave late, as they do from a machine whose network has no processor.
+				for _, m := range s.machines {
+					s.network[owner.id][m.id].late = stall
+				}
+				for s.owner(0) != heir && s.owner(0) != s.machine(3) {
+					s.submitWrite(owner, s.stamped(owner))
+					s.runFor(50 * time.Millisecond)
+					if s.trueTime() > int64(began)+3e6 {
+						s.place(0, 2, 3, 1)
+					}
+				}
+				s.apply(heir)
+				s.Empty(s.leapsAfter(began))
+				for _, m := range s.machines {
+					s.network[owner.id][m.id].late = 0
+				}
+			})
+		})
+	}
 }

@@ -25,10 +25,11 @@ type Span struct {
 type Leaps []Span
 
 // Pass takes the times of the cursor's next entry, in a cluster of so many nodes. It returns leaps with any that the entry shows.
-func (c *Cursor) Pass(times *entry.Times, nodes int, leaps Leaps) Leaps {
+// Unless steadyAfter is 0, the owner's node knows that it has logged none in a leap beyond that time.
+func (c *Cursor) Pass(times *entry.Times, nodes int, steadyAfter uint64, leaps Leaps) Leaps {
 	was := c.Outran
 	c.Outran = 1 + (times.Skipped+uint64(times.Excess))/1000
-	if nodes == 1 || was != 0 && c.Outran <= was+leastLeap {
+	if nodes == 1 || was != 0 && (c.Outran <= was+leastLeap || steadyAfter != 0 && times.Time > steadyAfter) {
 		return leaps
 	}
 	gain, lead := uint64(0), uint64(clock.Lead(nodes).Microseconds())
