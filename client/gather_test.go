@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/parcelwise/waybill/api"
 )
 
 const askedGather = 10 * time.Millisecond
@@ -137,5 +139,72 @@ func TestAClosedLoopGathersBehindALongQueue(t *testing.T) {
 		before := packets.Load()
 		loops.Wait()
 		require.Less(t, packets.Load()-before, int64(writers*turns/2/4))
+	})
+}
+
+// hubGap is the time between one hub server's writes to the hottest counter.
+const hubGap = 180 * time.Millisecond
+
+// makeLate has the owners keep each write to key for so long.
+func makeLate(f *fakeCluster, by time.Duration) {
+	f.with(func() {
+		f.lateBy = func(r *api.Request) time.Duration {
+			if r.Key() == key {
+				return by
+			}
+			return 0
+		}
+	})
+}
+
+func TestABusyOwnerThatFallsBehindGetsFewerPackets(t *testing.T) {
+	onFake(t, func(t *testing.T, f *fakeCluster) {
+		makeLate(f, time.Second)
+		packets, longest := writeOpenly(t, f, askedGather, hubGap)
+		require.Less(t, packets, 0.5, "pings count too")
+		require.LessOrEqual(t, longest, fakeCommit+1500*time.Millisecond)
+
+		_, longest = writeOpenly(t, f, 0, hubGap)
+		require.Equal(t, fakeCommit+time.Second, longest, "a node with processors to spare gets each write at once")
+	})
+}
+
+func TestAWriteThatWaitsBehindALateOneHoldsUpNoOther(t *testing.T) {
+	onFake(t, func(t *testing.T, f *fakeCluster) {
+		makeLate(f, time.Second)
+		c, _ := dialCounted(t, f, askedGather)
+		defer c.Close()
+		other := "other"
+		for api.ShardOf(other, fakeShards) == api.ShardOf(key, fakeShards) {
+			other += "+"
+		}
+		var late, prompt []*future
+		for i := range 2000 {
+			if time.Sleep(askedGather / 2); i%5 == 0 {
+				late = append(late, issue(t.Context(), c, key, "a"))
+			} else {
+				prompt = append(prompt, issue(t.Context(), c, other, "a"))
+			}
+		}
+		for _, w := range prompt {
+			require.LessOrEqual(t, w.applied(t).took, fakeCommit+askedGather)
+		}
+		for _, w := range late {
+			w.applied(t)
+		}
+	})
+}
+
+func TestAnAnswerEndsTheWaitOfTheNextWrite(t *testing.T) {
+	onFake(t, func(t *testing.T, f *fakeCluster) {
+		c, _ := dialCounted(t, f, askedGather)
+		defer c.Close()
+		issue(t.Context(), c, key, "a").applied(t)
+		makeLate(f, 150*time.Millisecond)
+		first := issue(t.Context(), c, key, "a")
+		time.Sleep(140 * time.Millisecond)
+		f.with(func() { f.lateBy = nil })
+		require.Equal(t, 10*time.Millisecond+2*fakeCommit, issue(t.Context(), c, key, "a").applied(t).took)
+		first.applied(t)
 	})
 }

@@ -23,7 +23,7 @@ type lane struct {
 	out  int
 	held *Call
 	// most bounds out since the owner refused a write for want of room, at cutAt. It is 0 until then.
-	most  int
+	most  float64
 	cutAt time.Duration
 	// stuck says that a write got a refusal that is likely to last, and none has had a final answer since.
 	stuck bool

@@ -53,14 +53,18 @@ func (s *Session) standAside(w *Call) {
 // One hot shard does not make its node send notices, so no throttle would hold them back.
 func (s *Session) cutLane(w *Call) {
 	if l := w.lane; l != nil && w.sentAt >= l.cutAt {
-		l.most, l.cutAt = max(l.out/2, leastOut), s.now
+		l.most, l.cutAt = float64(max(l.out/2, leastOut)), s.now
 	}
 }
 
-// answered opens a place for each prompt answer, as a throttle does.
+// answered opens a place for each prompt answer, as a throttle does. Late ones open a little, as the queue may be other clients' doing.
 func (l *lane) answered(took time.Duration) {
-	if l != nil && l.most > 0 && took < promptly {
+	switch {
+	case l == nil || l.most == 0:
+	case took < promptly:
 		l.most++
+	default:
+		l.most += 0.25
 	}
 }
 
@@ -70,7 +74,7 @@ func (s *Session) exceedsShare(w *Call) bool {
 		return false
 	}
 	l := w.lane
-	if cut := l.most > 0 && l.out >= l.most; !cut && (!w.benched || !s.sharesPlaces() || l.out < s.share(l, s.freePlaces())) {
+	if cut := l.most > 0 && l.out >= int(l.most); !cut && (!w.benched || !s.sharesPlaces() || l.out < s.share(l, s.freePlaces())) {
 		return false
 	}
 	w.behind, w.lane.held = true, w

@@ -207,3 +207,28 @@ func TestAHubServerKeepsItsPlaceInAQueueIfNoOtherIsShorter(t *testing.T) {
 		require.Equal(t, leaves+time.Second, h.now.Truncate(time.Second))
 	}
 }
+
+func TestAShardWhoseOwnerHasNoRoomIsSentLess(t *testing.T) {
+	h := newHubOfTwo(t)
+	link := h.links[0]
+	h.write(0, 64)
+	h.now += time.Millisecond
+	for range 64 {
+		r := api.Refusal(api.Cause_OVERLOADED, "too many requests are waiting for this owner").Response()
+		r.Tag, r.RetryAfterMicros = link.out.first.Request.Tag, 100e3
+		h.Received(h.now, link, r)
+	}
+	h.Tick(h.now + 200*time.Millisecond)
+	require.Equal(t, 32, link.out.size, "refusals that come together halve it once")
+
+	h.write(1, 50)
+	require.Equal(t, 50, h.links[1].out.size)
+	h.answer(link, 8, nil)
+	require.Equal(t, 40, link.out.size)
+	h.write(0, 10)
+	h.now += promptly
+	h.answer(link, 8, nil)
+	require.Equal(t, 42, link.out.size)
+	h.answer(link, 58, nil)
+	require.Equal(t, 50, h.calls.inFlight(), "all of that shard's writes have been sent")
+}

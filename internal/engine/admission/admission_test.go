@@ -27,6 +27,8 @@ type rig struct {
 	shards    []*Shard
 	// cost is the time that a call takes of its round.
 	cost, took time.Duration
+	// beside is the part of took that the host sees go to other things.
+	beside time.Duration
 	// open has each shard's calls in progress, and order all that were ever admitted.
 	open    [][]*call.Call
 	order   []*call.Call
@@ -91,7 +93,7 @@ func (r *rig) round(after time.Duration) (admitted int) {
 	r.now.Mono += after
 	r.now.Cluster += uint64(after.Microseconds())
 	var granted []*Shard
-	r.Begin(Round{Took: r.took}, func(s *Shard) { granted = append(granted, s) })
+	r.Begin(Round{Took: r.took, Beside: r.beside}, func(s *Shard) { granted = append(granted, s) })
 	r.took = 0
 	for _, s := range granted {
 		admitted += len(s.granted)

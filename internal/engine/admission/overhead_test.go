@@ -2,6 +2,7 @@ package admission
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -50,4 +51,25 @@ func TestDearCallsAreNotTakenForAnOverhead(t *testing.T) {
 	r.overload(5*time.Second, 0, 100)
 	_, longest := r.overload(time.Minute, 0, 100)
 	r.Equal(minRound*r.cost, longest)
+}
+
+// On a starved machine one round takes ten times as long as the next, and a trial's few rounds prove nothing.
+func TestAnOverheadThatTheHostSeesIsAllowedForAtOnce(t *testing.T) {
+	for _, shards := range []int{1, 100} {
+		r := newRig(t, shards, 1<<30)
+		r.cost = 50 * time.Microsecond
+		r.overload(time.Second, 0, shards)
+		random, began, admitted := rand.New(rand.NewPCG(1, 2)), r.now.Mono, len(r.order)
+		for r.now.Mono < began+time.Second {
+			r.beside = time.Duration(random.ExpFloat64() * float64(20*time.Millisecond))
+			r.overload(1, r.beside, shards)
+		}
+		r.Greater(time.Duration(len(r.order)-admitted)*r.cost, (r.now.Mono-began)/2)
+
+		r.beside = 0
+		r.overload(time.Second, 0, shards)
+		_, longest := r.overload(time.Second, 0, shards)
+		r.Less(longest, 3*roundTime)
+		r.Zero(r.Pressure().Prolonged)
+	}
 }

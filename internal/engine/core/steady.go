@@ -16,21 +16,19 @@ const steadyMargin = 250_000
 type steadiness struct {
 	// least is the lowest that the time has been ahead of the stopwatch, since it last outran that.
 	least int64
-	known bool
 	// after is the cluster time up to which that may have kept this node ahead of the others.
 	after uint64
 }
 
 func (s *steadiness) note(now *clock.Now, lead time.Duration) {
 	if !now.Sure() {
-		s.known = false
 		return
 	}
 	ahead := int64(now.Cluster - now.Stopwatch)
-	if !s.known || ahead > s.least+steadyMargin {
+	if s.after == 0 || ahead > s.least+steadyMargin {
 		s.least, s.after = ahead, max(s.after, now.Cluster+uint64(lead.Microseconds()))
 	}
-	s.least, s.known = min(s.least, ahead), true
+	s.least = min(s.least, ahead)
 }
 
 // SteadyAfter returns a shard time beyond which this node has logged all of a shard's entries, and none in a leap of its own. It is 0 if the node is not the owner.

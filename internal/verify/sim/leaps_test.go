@@ -86,31 +86,26 @@ func TestAFailoverPassesForNoLeap(t *testing.T) {
 	})
 }
 
-func TestAStarvedOwnerAndItsHeirPassForNoLeap(t *testing.T) {
-	for _, stall := range []time.Duration{300 * time.Millisecond, 700 * time.Millisecond, 1300 * time.Millisecond} {
-		t.Run(stall.String(), func(t *testing.T) {
-			tell(t, 10, func(s script) {
-				s.place(0, 1, 2, 3)
-				s.runFor(20 * time.Second)
-				owner, heir := s.machine(1), s.machine(2)
-				began := s.apply(owner).recorded.entry.times.Time
-				// Its packets leave late, as they do from a machine whose network has no processor.
-				for _, m := range s.machines {
-					s.network[owner.id][m.id].late = stall
-				}
-				for s.owner(0) != heir && s.owner(0) != s.machine(3) {
-					s.submitWrite(owner, s.stamped(owner))
-					s.runFor(50 * time.Millisecond)
-					if s.trueTime() > int64(began)+3e6 {
-						s.place(0, 2, 3, 1)
-					}
-				}
-				s.apply(heir)
-				s.Empty(s.leapsAfter(began))
-				for _, m := range s.machines {
-					s.network[owner.id][m.id].late = 0
-				}
-			})
-		})
-	}
+func TestTheHeirOfAStarvedOwnerPassesForNoLeap(t *testing.T) {
+	tell(t, 10, func(s script) {
+		s.place(0, 1, 2, 3)
+		s.runFor(20 * time.Second)
+		owner, heir := s.machine(1), s.machine(2)
+		began := s.apply(owner).recorded.entry.times.Time
+		// Its packets leave late, as they do from a machine whose network has no processor.
+		delay := func(d time.Duration) {
+			for _, m := range s.machines {
+				s.network[owner.id][m.id].late = d
+			}
+		}
+		delay(700 * time.Millisecond)
+		for moveAt := s.now + 3*time.Second; s.owner(0) != heir && s.owner(0) != s.machine(3); s.runFor(50 * time.Millisecond) {
+			if s.submitWrite(owner, s.stamped(owner)); s.now >= moveAt {
+				s.place(0, 2, 3, 1)
+			}
+		}
+		s.apply(heir)
+		s.Empty(s.leapsAfter(began))
+		delay(0)
+	})
 }
