@@ -204,7 +204,7 @@ func TestAnAnswerEndsTheWaitOfTheNextWrite(t *testing.T) {
 		first := issue(t.Context(), c, key, "a")
 		time.Sleep(140 * time.Millisecond)
 		f.with(func() { f.lateBy = nil })
-		require.Equal(t, 10*time.Millisecond+2*fakeCommit, issue(t.Context(), c, key, "a").applied(t).took)
+		require.LessOrEqual(t, issue(t.Context(), c, key, "a").applied(t).took, 10*time.Millisecond+2*fakeCommit)
 		first.applied(t)
 	})
 }

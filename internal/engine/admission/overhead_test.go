@@ -60,8 +60,8 @@ func TestAnOverheadThatTheHostSeesIsAllowedForAtOnce(t *testing.T) {
 		r.cost = 50 * time.Microsecond
 		r.overload(time.Second, 0, shards)
 		random, began, admitted := rand.New(rand.NewPCG(1, 2)), r.now.Mono, len(r.order)
-		for r.now.Mono < began+time.Second {
-			r.beside = time.Duration(random.ExpFloat64() * float64(20*time.Millisecond))
+		for r.now.Mono < began+2*time.Second {
+			r.beside = time.Duration(random.ExpFloat64() * float64(30*time.Millisecond))
 			r.overload(1, r.beside, shards)
 		}
 		r.Greater(time.Duration(len(r.order)-admitted)*r.cost, (r.now.Mono-began)/2)
