@@ -161,7 +161,7 @@ func TestABusyOwnerThatFallsBehindGetsFewerPackets(t *testing.T) {
 	onFake(t, func(t *testing.T, f *fakeCluster) {
 		makeLate(f, time.Second)
 		packets, longest := writeOpenly(t, f, askedGather, hubGap)
-		require.Less(t, packets, 0.5, "pings count too")
+		require.Less(t, packets, 0.33, "pings count too")
 		require.LessOrEqual(t, longest, fakeCommit+1500*time.Millisecond)
 
 		_, longest = writeOpenly(t, f, 0, hubGap)
