@@ -35,6 +35,8 @@ type write struct {
 	orphaned bool
 	// sends counts the attempts of a crude client under load.
 	sends int
+	// reached has when it was first given or forwarded to each machine, if it has a time to live.
+	reached map[*machine]time.Duration
 
 	// final is the first APPLIED or NOT_APPLIED that any node gave, and expired is set by the first EXPIRED.
 	final   *api.Answer
@@ -117,6 +119,8 @@ type attempt struct {
 	times     entry.Times
 	spellFrom time.Duration
 	skipShown uint64
+	// rests are those of that spell.
+	rests rests
 	// tooOld is set if the id was plainly past its window by then.
 	tooOld bool
 
@@ -146,7 +150,9 @@ func (w *world) submit(m *machine, request *api.Request, wr *write, then func(*a
 	if wr != nil {
 		wr.cancelled = wr.cancelled || request.GetCancel() != nil
 		a.tooOld = w.tooOld(wr)
+		w.noteReached(a, m)
 	} else {
+		a.rests = w.restsSoFar(l)
 		a.partDue = w.partDue(request.Key())
 	}
 	sent := request.CloneVT()

@@ -98,7 +98,7 @@ func (w *world) checkNotEnded(wr *write, d deadline, e *loggedEntry) {
 
 // endedBefore reports whether a record had to be gone when a read arrived: by the log, or by the true length of the shard's spell.
 func (w *world) endedBefore(a *attempt, d deadline) bool {
-	return d.due != 0 && (d.due <= a.times.Odometer() || a.spellFrom != 0 && w.leastCounted(a.arrived-max(d.applied, a.spellFrom)) > d.life)
+	return d.due != 0 && (d.due <= a.times.Odometer() || a.spellFrom != 0 && w.leastCounted(a.rests.leftOf(max(d.applied, a.spellFrom), a.arrived)) > d.life)
 }
 
 // asStored returns the response to a read with the deadline that a record has, if it shows that as it should: put off by what the shard has skipped, up to the last acknowledged write at least.

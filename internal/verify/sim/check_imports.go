@@ -46,6 +46,7 @@ func (w *world) recordImported(l *ledger, e *loggedEntry, logged *entry.Write) {
 		r = &importedRecord{Piece: f.records[key], term: e.term, had: map[string]int{}}
 		if r.ExpiresAt != 0 {
 			r.due = r.ExpiresAt - e.times.Skipped
+			w.noteRest(l, e, nil)
 		}
 		if record.ExpiresAt(logged.Head) != r.due || r.due != 0 && r.due <= e.times.Odometer() {
 			w.violate(OnTime, "%s is created at %d with the deadline %d, and has %d", key, e.times.Odometer(), record.ExpiresAt(logged.Head), r.due)

@@ -126,7 +126,8 @@ func (w *world) inspectPacket(from, to *machine, data []byte) {
 			if request.Key() == "" {
 				continue // It is a delivery or an operator's, and not a client's.
 			}
-			if a := w.attempts[request.Tag]; a.process != from.process {
+			a := w.attempts[request.Tag]
+			if w.noteReached(a, to); a.process != from.process {
 				w.violate(OneForward, "%v forwards the %v, which %v got from its client", from, a, a.process.machine)
 			}
 		}

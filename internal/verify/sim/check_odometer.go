@@ -1,21 +1,14 @@
 package sim
 
 import (
-	"cmp"
-	"slices"
 	"time"
 
-	"github.com/parcelwise/waybill/api"
-	"github.com/parcelwise/waybill/internal/base/timeout"
-	"github.com/parcelwise/waybill/internal/engine/raftlog"
-	"github.com/parcelwise/waybill/internal/engine/shard"
 	"github.com/parcelwise/waybill/internal/model/entry"
-	"github.com/parcelwise/waybill/internal/model/record"
 )
 
 // A shard's odometer and its two edges decide what is destroyed. So each entry's are held to true time.
-// Over no span may the odometer gain on that. It must keep up during a spell: while the shard has one owner, and that is steady,
-// serves and commits. It must stand still while the shard is closed.
+// Over no span may the odometer gain on that. It must keep up during a spell: while the shard has one owner, and that is steady.
+// Only the rests of check_rests.go are left out of a spell, and they do not end it.
 
 // steadySpell is such a time.
 type steadySpell struct {
@@ -26,6 +19,9 @@ type steadySpell struct {
 	horizon, keptFrom int
 	// best is the one of them with the highest reading for its moment.
 	best *loggedEntry
+	// clock has the owner's time at each watch.
+	clock []clockReading
+	rests rests
 }
 
 // reading is an odometer's, which it did not have before a true time.
@@ -35,90 +31,16 @@ type reading struct {
 }
 
 func (w *world) watchSpell(l *ledger) {
-	var owner *process
-	if m := w.owner(l.shard); m == nil {
-		l.standing.closedAt = nil
-	} else if !w.mayStand(l, m.process.core.Replica(l.shard)) && m.process.steadyFrom != 0 {
-		owner = m.process
-	}
-	if owner == nil {
+	m := w.owner(l.shard)
+	if m == nil || m.process.steadyFrom == 0 {
 		l.spell = steadySpell{}
-	} else if owner != l.spell.owner {
-		l.spell = steadySpell{owner: owner, from: w.now}
+	} else if m.process != l.spell.owner {
+		l.spell = steadySpell{owner: m.process, from: w.now}
 	}
-}
-
-// standing is what a watch has seen of the reasons for which a shard's odometer stands still.
-type standing struct {
-	// closedAt was the last entry when the shard was first seen closed, and is nil if it is not. It has been open since opened.
-	closedAt *loggedEntry
-	opened   time.Duration
-	// seenOpen is set while the last owner that a watch has found was serving.
-	seenOpen bool
-	// waiting has the entries with a deadline that have yet to commit, and the last watch before each came.
-	waiting map[raftlog.EntryID]time.Duration
-}
-
-// mayStand reports whether a shard is closed, has only just opened, or has had a deadline waiting for a second.
-func (w *world) mayStand(l *ledger, owner *shard.Replica) bool {
-	s := &l.standing
-	// A new generation starts closed, and its first owner may open between two watches.
-	if l.generation > 0 && !s.seenOpen {
-		s.opened = w.now
+	if l.spell.owner != nil {
+		l.spell.clock = append(l.spell.clock, clockReading{m.process.clusterTime(), w.now})
 	}
-	if s.seenOpen = !owner.Fenced(); s.seenOpen {
-		s.closedAt = nil
-	} else if s.opened = w.now + watchPeriod; s.closedAt == nil || s.closedAt.term != l.last.term {
-		s.closedAt = l.last
-	} else if counted := micros(l.last.times.Odometer() - s.closedAt.times.Odometer()); s.closedAt.times.Fence != 0 && counted > w.mostCounted(0) {
-		w.violate(OnTime, "the odometer of shard %d has counted %v while the shard was closed", l.shard, counted)
-	}
-	waiting, waitsFrom := map[raftlog.EntryID]time.Duration{}, w.now
-	note := func(id raftlog.EntryID) {
-		waiting[id] = cmp.Or(s.waiting[id], w.now-watchPeriod)
-		waitsFrom = min(waitsFrom, waiting[id])
-	}
-	for _, e := range owner.Log().Unapplied() {
-		if hasDeadline(e) {
-			note(e.EntryID)
-		}
-	}
-	if len(waiting) == 0 && owner.DeadlineWaits() && w.owesDeadline(l) {
-		note(raftlog.EntryID{}) // The owner keeps it out of the log until the links have room.
-	}
-	s.waiting = waiting
-	return s.opened != 0 && w.now < s.opened+timeout.Longest || w.now-waitsFrom >= time.Second-2*watchPeriod
-}
-
-// owesDeadline reports whether some write or follow-up with a time to live for the shard has yet to end.
-func (w *world) owesDeadline(l *ledger) bool {
-	sets := func(key string, ops []*api.Op) bool {
-		return slices.ContainsFunc(ops, func(op *api.Op) bool { return op.GetExpire() != nil }) && w.ledgerOf(key) == l
-	}
-	for _, wr := range w.writes {
-		if !wr.followsUp && wr.recorded == nil && wr.final == nil && !wr.expired && sets(wr.request.Key, wr.request.Ops) {
-			return true
-		}
-	}
-	for _, f := range w.followUps {
-		if f.number != 0 && f.done == nil && sets(f.then.Key, f.then.Ops) {
-			return true
-		}
-	}
-	return false
-}
-
-func hasDeadline(e raftlog.Entry) bool {
-	if e.ChangesMembers() || len(e.Data) == 0 {
-		return false
-	}
-	var logged entry.Write
-	for reader := entry.Read(e.Data); reader.Next(&logged); {
-		if record.Marked(logged.Head) {
-			return true
-		}
-	}
-	return false
+	w.watchClosure(l, m)
 }
 
 // mostCounted returns the most that an odometer may count in a span of true time.
@@ -194,23 +116,23 @@ func (w *world) checkPace(l *ledger, e *loggedEntry, made time.Duration) {
 		s.best = e
 	}
 	counted := micros(e.times.Odometer() - s.best.times.Odometer())
-	if span := made - s.best.applied; span > 0 && counted < w.leastCounted(span) {
+	if span := s.rests.leftOf(s.best.applied, made); span > 0 && counted < w.leastCounted(span) {
 		w.violate(OnTime, "the odometer of shard %d has counted only %v in %v with a steady owner", l.shard, counted, span)
 	}
-	if counted+w.leastCounted(0) > w.leastCounted(w.now-s.best.applied) {
+	if counted+w.leastCounted(0) > w.leastCounted(s.rests.leftOf(s.best.applied, w.now)) {
 		s.best = e
 	}
 	// An edge remembers one gap. So it may need its span to get to that, and once more for all others.
-	pass := func(name string, next *int, edge uint64, span time.Duration) {
-		for ; w.leastCounted(made-s.entries[*next].applied) > 2*(span*51/50+w.shape.grace()); *next++ {
+	pass := func(name string, next *int, edge uint64, span time.Duration, excused rests) {
+		for ; w.leastCounted(excused.leftOf(s.entries[*next].applied, made)) > 2*(span*51/50+w.shape.grace()); *next++ {
 			if old := s.entries[*next]; edge < old.times.Time {
 				w.violate(FullWindow, "the %s of shard %d has not passed an entry of %v ago", name, l.shard, made-old.applied)
 			}
 		}
 	}
-	pass("horizon", &s.horizon, e.times.Horizon, w.shape.window)
+	pass("horizon", &s.horizon, e.times.Horizon, w.shape.window, nil)
 	_, kept := w.outcomesKept(0)
-	pass("oldest outcome", &s.keptFrom, e.times.KeptFrom, kept)
+	pass("oldest outcome", &s.keptFrom, e.times.KeptFrom, kept, s.rests)
 }
 
 // madeAfter returns when the latest of an entry's writes was first sent, or 0 if it has none.

@@ -29,7 +29,9 @@ type ledger struct {
 	closedFrom, closedUntil time.Duration
 	// Entries after beforeFork are not in a copy of the cluster.
 	beforeFork uint64
-	standing   standing
+	closure    closure
+	// hadDeadlines is set once a record has been given one.
+	hadDeadlines bool
 	// groups has each membership that the shard has had, oldest first.
 	groups []era
 	// settled is the latest of them that an owner has called settled.
@@ -272,6 +274,9 @@ func (w *world) evaluate(l *ledger, wr *write, e *loggedEntry) (answer *api.Answ
 		hasEffect = answer.Outcome == api.Outcome_APPLIED
 	}
 	l.noteApplied(e, wr, answer)
+	if answer.Outcome == api.Outcome_APPLIED && setsDeadline(wr.request.Ops) {
+		w.noteRest(l, e, wr.reached)
+	}
 	return answer, hasEffect
 }
 
