@@ -29,16 +29,17 @@ type Certificate struct {
 	Standing Standing  `json:"standing"`
 }
 
-// Certificates are listed by serial number, in hex. That is all that etcd can go by.
+// Certificates are listed by serial number, in hex.
 type Certificates map[string]Certificate
 
 // ErrRevoked means that a node has shown a revoked certificate.
 var ErrRevoked = errors.New("the certificate has been revoked")
 
-func serialOf(leaf *x509.Certificate) string { return leaf.SerialNumber.Text(16) }
+// SerialOf returns the name that a certificate is listed by.
+func SerialOf(leaf *x509.Certificate) string { return leaf.SerialNumber.Text(16) }
 
 func listOf(leaf *x509.Certificate) Certificates {
-	return Certificates{serialOf(leaf): {Node: leaf.Subject.CommonName, Expires: leaf.NotAfter}}
+	return Certificates{SerialOf(leaf): {Node: leaf.Subject.CommonName, Expires: leaf.NotAfter}}
 }
 
 // ReadCertificate returns the list of the first certificate in a file, such as a node.pem.
@@ -79,7 +80,7 @@ func (cs Certificates) With(others Certificates) Certificates {
 func (c *Credentials) Known() Certificates { return c.trust.Load().known }
 
 // Serial returns that of the node's own certificate.
-func (c *Credentials) Serial() string { return serialOf(c.current.Load().certificate.Leaf) }
+func (c *Credentials) Serial() string { return SerialOf(c.current.Load().certificate.Leaf) }
 
 // Learn merges news into what is known, in any order and any number of times.
 func (c *Credentials) Learn(news Certificates) { c.changeTrust(news, false) }
@@ -88,12 +89,12 @@ func (c *Credentials) Learn(news Certificates) { c.changeTrust(news, false) }
 func (c *Credentials) Meet(state tls.ConnectionState) Standing {
 	leaf := state.PeerCertificates[0]
 	c.Learn(listOf(leaf))
-	return c.Known()[serialOf(leaf)].Standing
+	return c.Known()[SerialOf(leaf)].Standing
 }
 
 func (c *Credentials) checkStanding(leaf *x509.Certificate) error {
-	if c.Known()[serialOf(leaf)].Standing != Good {
-		return fmt.Errorf("%w: %s of %s", ErrRevoked, serialOf(leaf), leaf.Subject.CommonName)
+	if c.Known()[SerialOf(leaf)].Standing != Good {
+		return fmt.Errorf("%w: %s of %s", ErrRevoked, SerialOf(leaf), leaf.Subject.CommonName)
 	}
 	return nil
 }

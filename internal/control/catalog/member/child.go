@@ -9,7 +9,6 @@ import (
 	"net/url"
 	"os"
 	"os/signal"
-	"path/filepath"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -64,14 +63,23 @@ func runChild() error {
 	if err := checkFiles(spec); err != nil {
 		return err
 	}
+	var ports *guardedPorts
+	if spec.CAFile != "" {
+		if ports, err = takePorts(cfg, spec.Revoked); err != nil {
+			return err
+		}
+	}
 	etcd, err := embed.StartEtcd(cfg)
 	if err != nil {
 		return err
 	}
-	markFailed := make(chan error, 1)
-	go func() { markFailed <- keepMark(spec, etcd.Server.AppliedIndex) }()
+	failed := make(chan error, 2)
+	go func() { failed <- keepMark(spec, etcd.Server.AppliedIndex) }()
+	if ports != nil {
+		go func() { failed <- ports.serve(etcd) }()
+	}
 	select {
-	case err = <-markFailed:
+	case err = <-failed:
 	case err = <-etcd.Err():
 	case <-etcd.Server.StopNotify():
 		err = errors.New("etcd stopped")
@@ -100,13 +108,7 @@ func etcdConfig(spec Spec) (*embed.Config, error) {
 	cfg.StrictReconfigCheck = false
 	cfg.MaxLearners = 5
 	cfg.ZapLoggerBuilder = embed.NewZapLoggerBuilder(childLogger())
-	err := spec.Endpoints.configure(cfg)
-	if err == nil && len(spec.Revoked) > 0 {
-		path := filepath.Join(filepath.Dir(spec.MarkFile), "revoked.crl")
-		cfg.PeerTLSInfo.CRLFile, cfg.ClientTLSInfo.CRLFile = path, path
-		err = writeRevoked(path, spec.Revoked)
-	}
-	return cfg, err
+	return cfg, spec.Endpoints.configure(cfg)
 }
 
 // configure sets up etcd's listeners.
@@ -128,7 +130,7 @@ func (e Endpoints) configure(cfg *embed.Config) error {
 			CertFile: e.NodeFile, KeyFile: e.NodeFile, TrustedCAFile: e.CAFile, ClientCertAuth: true,
 			AllowedHostnames: []string{pki.NodeMark}, ServerName: pki.NodeMark, SkipClientSANVerify: true,
 		}
-		cfg.ClientTLSInfo, cfg.TlsMinVersion = cfg.PeerTLSInfo, "TLS1.3"
+		cfg.TlsMinVersion = "TLS1.3"
 	}
 	return errors.Join(errs...)
 }
