@@ -77,3 +77,30 @@ func TestRebootedNodesThatHearEachOtherLetADaysTokenDoWithoutANode(t *testing.T)
 		return err == nil && len(found) > 0
 	}, patience, 100*time.Millisecond)
 }
+
+// To a node that is alone, a token that ended in the outage looks like this one if its clock is slow.
+func TestARebootedNodeLetsATokenNearItsEndOnlyReadReports(t *testing.T) {
+	running, memory := startWithMemory(t, devcluster.Config{Secure: true})
+	c := secured{running, &http.Client{Timeout: patience, Transport: &http.Transport{TLSClientConfig: running.TLS(), DisableKeepAlives: true}}}
+	node := c.Node("n1")
+	short := c.operator(node)
+	for _, each := range c.Nodes() {
+		each.Kill()
+	}
+	require.NoError(t, os.RemoveAll(memory(node)))
+	require.NoError(t, node.Restart())
+	require.Equal(t, http.StatusOK, c.ask(node, short.Token, admin.Prefix+"status", nil).Status)
+	for path, method := range map[string]string{
+		"config": "POST", "nodes/drain": "POST", "shards/0/move": "POST", "catalog/suspend": "POST", "upgrade/finalize": "POST",
+		"restore/open": "POST", "refused/0": "DELETE", "data/image": "GET", "data/remains": "GET", "data/log": "POST", "data/revive": "POST",
+	} {
+		_, err := short.Open(t.Context(), node.URL(), method, path, nil)
+		var refusal *admin.Error
+		require.ErrorAs(t, err, &refusal, path)
+		require.Equal(t, http.StatusServiceUnavailable, refusal.Status, path)
+		require.Contains(t, refusal.Message, "token issue NAME --role admin --for 72h", path)
+	}
+
+	c.restart(c.Node("n2"), c.Node("n3"))
+	require.Equal(t, http.StatusOK, c.ask(node, short.Token, admin.Prefix+"nodes/undrain", admin.DrainRequest{Nodes: []string{"n2"}}).Status)
+}

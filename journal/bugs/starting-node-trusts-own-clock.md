@@ -26,10 +26,20 @@ That locks nobody out, on a mended clock either, as a token may be issued for lo
 Nodes that wait for a dead one still agree on the time, so any good token will do once half of the nodes are up. With fewer, no shard can serve anyway.
 To demand a node's certificate instead would have needed a key that operators don't keep at hand.
 
-**What is left.** A clock that is over 48 hours slow, after an outage of over 48 hours. To a node that is alone, that is a right clock after a short outage. Reports and the verbs of daily use still go by its own clock, so that they work in an outage. Those that edit the map need the catalog's majority, which in a large cluster can be up without half of the nodes. So does a node on an empty disk.
+**The verbs of daily use** and the requests for a shard's data were next. Those that edit the map need only the catalog's majority, which in a large cluster can be up without half of the nodes.
+The list is now turned round: every admin's request has the margin, unless it is a report. A repair is refused for good, as before. Any other request gets a 503 with the same advice, so a script that reaches a node in its first second only waits.
+A node on an empty disk has the margin too, until it has the time.
+
+**What is left** is reports, which show no record and change nothing, and clocks that are over 48 hours slow. No rule can end either without locking a sound operator out:
+
+- In both histories the nodes stop at noon, and an admin's token ends at 13:00. One machine boots, its clock shows 12:30, and it hears no other node.
+- In the first it is 12:30, and the operator needs `waybill status` to find out what is down. In the second it is 14:00, and the token's former holder asks.
+
+The disk, the clocks and the request are the same. The request can't carry a time that the node could believe, as its sender chooses it. To refuse both is the margin again, which [was tried on reports and verbs alike](day-token-cannot-recover.md).
+With a token that ends 49 hours after 12:30, and a true time that is later still, the same two histories hold for any request, and for any margin.
 
 **Cost.** After an outage of all nodes, `token revoke` waits for most of them. A lone node whose boot clock has leapt needs a token that lasts so much longer.
-An operator whose token has under 48 hours left needs a new one to make a repair through a rebooted node, while over half of the nodes are away. The refusal says so.
+An operator whose token has under 48 hours left needs a new one for anything but a report through a rebooted node, while over half of the nodes are away. The refusal says so.
 
 **Test.** `TestAnExpiredTokenStaysSoOnSlowClocks` and `TestANodeWithoutTheTimeGoesByItsMonotonicClockToo` in `internal/auth/token`, and `TestANodeWithoutTheTimeDatesNoRevocation` in `internal/control/admin`.
-`TestARebootedNodeLetsNoTokenNearItsEndRebuildTheCatalog` is in `test` and in `internal/auth/token`. `TestRebootedNodesThatHearEachOtherLetADaysTokenDoWithoutANode` is in `test`. `test/known/starting-node-trusts-own-clock` shows what is left, and is expected to fail.
+`TestARebootedNodeLetsNoTokenNearItsEndRebuildTheCatalog` is in `test` and in `internal/auth/token`. `TestRebootedNodesThatHearEachOtherLetADaysTokenDoWithoutANode` and `TestARebootedNodeLetsATokenNearItsEndOnlyReadReports` are in `test`. `test/known/starting-node-trusts-own-clock` shows what is left, and is expected to fail.

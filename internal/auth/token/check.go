@@ -129,17 +129,16 @@ func (m *Moment) Lapsed(g *Grant) *api.Answer {
 	return nil
 }
 
-// slowestClock is how slow a lone node's clock may be, and let no expired token make a repair. A wrong zone or day is less.
+// slowestClock is how slow a lone node's clock may be, and let no expired token change anything. A wrong zone or day is less.
 const slowestClock = 48 * time.Hour
 
-// ForbidsRepair returns the refusal if a grant that holds may not give up nodes or data through this node.
-// It is final, as the time that the node lacks may come only with that repair.
-func (c *Checker) ForbidsRepair(g *Grant, now time.Time) *api.Answer {
+// MayHaveEnded returns a refusal with the given cause if a grant that holds does so only by a clock that may be slow.
+func (c *Checker) MayHaveEnded(g *Grant, now time.Time, cause api.Cause) *api.Answer {
 	needed := slowestClock + max(readOr(c.Reckoned, now).Sub(now), 0)
 	if c.Rebooted == nil || !c.Rebooted() || g.Expires.Sub(now) > needed {
 		return nil
 	}
-	return api.Refusal(api.Cause_FORBIDDEN, fmt.Sprintf("this node has not had the cluster's time since it started, and its clock may be slow. "+
+	return api.Refusal(cause, fmt.Sprintf("this node has not had the cluster's time since it started, and its clock may be slow. "+
 		"So this needs half of the nodes up, or a token that lasts for over %v more: get one with `waybill token issue NAME --role admin --for %dh`",
 		needed.Round(time.Second), int(needed.Hours())+24))
 }

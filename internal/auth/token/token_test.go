@@ -121,8 +121,8 @@ func TestARebootedNodeLetsNoTokenNearItsEndRebuildTheCatalog(t *testing.T) {
 	checker.Rebooted = func() bool { return true }
 	checker.Reckoned = func() uint64 { return uint64(now.UnixMicro()) }
 	for _, own := range []time.Time{now, now.Add(-2 * slowestClock)} {
-		require.NotNil(t, checker.ForbidsRepair(&Grant{Claims: Claims{Expires: now.Add(slowestClock)}}, own))
-		require.Nil(t, checker.ForbidsRepair(&Grant{Claims: Claims{Expires: now.Add(slowestClock + time.Second)}}, own))
+		require.NotNil(t, checker.MayHaveEnded(&Grant{Claims: Claims{Expires: now.Add(slowestClock)}}, own, api.Cause_FORBIDDEN))
+		require.Nil(t, checker.MayHaveEnded(&Grant{Claims: Claims{Expires: now.Add(slowestClock + time.Second)}}, own, api.Cause_FORBIDDEN))
 	}
 }
 

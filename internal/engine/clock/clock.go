@@ -97,7 +97,7 @@ type Clock struct {
 func New(self cluster.NodeID, nonce uint64, layout *cluster.Map, saved Saved) *Clock {
 	c := &Clock{floor: int64(saved.Floor), legacy: saved.Legacy, mark: Mark{At: saved.Mark}}
 	c.mark.atStart, c.fence.atStart = saved.Mark+saved.Age, int64(saved.Floor+saved.Age)
-	c.mark.rebooted = saved.Mark != 0 && saved.Age == 0
+	c.mark.rebooted = saved.Mark == 0 || saved.Age == 0
 	c.own = &row{node: self, boot: uint32(nonce), logged: c.floor}
 	c.fence.ahead = int64(saved.Ahead)
 	c.random = rand.New(rand.NewPCG(nonce, 0))

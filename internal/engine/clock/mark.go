@@ -22,7 +22,7 @@ type Mark struct {
 	ran, waited time.Duration
 	// atStart is what the mark was as the process started, by the monotonic clocks of its machine alone.
 	atStart uint64
-	// rebooted is set if those did not count the time for which the node was stopped.
+	// rebooted is set if those did not count the time for which the node was stopped, or if its disk had no mark.
 	rebooted bool
 }
 

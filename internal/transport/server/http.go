@@ -56,8 +56,7 @@ func (s *Server) routes(registry *prometheus.Registry, extra http.Handler) http.
 	mux.Handle("GET /metrics", s.forRole(token.Read, promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: 8})))
 	mux.Handle("GET /{$}", console.Handler())
 	if extra != nil {
-		mux.Handle("/v1/admin/", s.forRole(token.Admin, extra))
-		s.guardRepairs(mux, extra)
+		s.guardAdmin(mux, extra)
 		mux.Handle("/debug/", s.forRole(token.Admin, extra))
 	}
 	return mux
