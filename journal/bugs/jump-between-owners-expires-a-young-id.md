@@ -10,9 +10,13 @@ Of 200 timings of that story, 6 showed the bug in 1.3.0 and 7 before the fix. Th
 **Cause.** The horizon counts an outage, but not a jump of the time that a running owner has seen. The restart of the old owner gave the new time a majority, and the jump came during the election.
 The new owner counted jumps only from the start of its ownership, so the shard's next entry took the hour for an outage.
 
-**Fix.** A node remembers its latest jump, and when that was. A new owner counts the jump if it came after the shard's last entry and the entry's time lacks it (`unloggedJump` in `owner/times.go`).
+**Fix.** A node remembers its latest jump, and when that was. A new owner counts the jump if it came after the shard's last entry and the entry's time lacks it (`unloggedJumps` in `owner/times.go`).
 The second condition keeps a follower that jumped a moment later than its owner from counting the same jump again. All 200 timings now pass.
 
-**Left.** Of several jumps between two ownerships only the last is counted. A new owner that started on the new time saw no jump, which is [the cost of a cold start on fast clocks](cold-start-on-fast-clocks.md).
+**Several jumps.** At first only the last jump between two ownerships was counted. A node now keeps its last 16, and the oldest of those stands for any earlier ones (`clock/jumps.go`).
+A new owner adds them up from the latest back, for as long as the entry's time lacks them. It also counts one from the 4 s before it got the entry, as it may have jumped before the old owner did. That case has no story of its own.
 
-**Test.** `TestClockSteps` fails without the fix, in its timing 7, which needs `-tags thorough`.
+**Left.** A new owner that started on the new time saw no jump, and the id gets `EXPIRED` with its result, as after [a cold start on fast clocks](cold-start-on-fast-clocks.md).
+If another replica has run throughout, that is no proof: its vote could tell of the jump. We did not build that. The restart that elects the owner is also what makes the time jump, so the vote can leave before its sender has jumped.
+
+**Test.** `TestClockSteps` fails without the fix, in its timing 7, which needs `-tags thorough`. `TestSeveralJumpsBetweenOwnersAgeNoId` has two jumps.

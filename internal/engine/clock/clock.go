@@ -43,9 +43,8 @@ type Now struct {
 	// These two only rise, in µs since the process started. Stopwatch has surely passed, give or take
 	// a thousandth. Jumped sums the steps by which cluster time has outrun the monotonic clock.
 	Stopwatch, Jumped uint64
-	// LastJump is the latest of those steps, and JumpedAt is when it was made.
-	LastJump uint64
-	JumpedAt Moment
+	// Jumps has the latest of those steps.
+	Jumps *Jumps
 	// Moment is the present one. Until the time is settled it is past the stopwatch, which may yet catch up.
 	Moment Moment
 	// Covered is a Mono before which no write was acknowledged with a later time than Cluster.
@@ -171,7 +170,7 @@ func (c *Clock) vote() {
 	// Late rows may have held the time back by their age.
 	if rise := offset - c.offset; now.Cluster != 0 && rise > max(slack, c.lag) {
 		now.Jumped += uint64(rise)
-		now.LastJump, now.JumpedAt = uint64(rise), now.Moment
+		now.Jumps = now.Jumps.with(jump{by: uint64(rise), at: now.Moment})
 	}
 	c.offset, c.lag, c.doubtful = offset, lag, doubtful
 	now.Stale, now.Cluster = false, max(now.Cluster, uint64(own.mono+offset))

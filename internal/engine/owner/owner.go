@@ -113,7 +113,7 @@ func New(env *Env, shard uint32, applied Applied) *Owner {
 		shard:     shard,
 		applied:   applied,
 		counted:   applied.Got,
-		jumped:    env.Now.Jumped - unloggedJump(env.Now, &applied),
+		jumped:    env.Now.Jumped - unloggedJumps(env.Now, &applied),
 		recent:    once.NewRecent(applied.Highest),
 		pending:   pending{highest: applied.Highest},
 		erasedAt:  applied.Highest,

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/engine/clock"
 	"github.com/parcelwise/waybill/internal/engine/once"
 	"github.com/parcelwise/waybill/internal/model/entry"
@@ -37,14 +38,13 @@ func (o *Owner) times() *entry.Times {
 	return next
 }
 
-// unloggedJump returns a jump of the time that this node saw after the shard's last entry, and that the entry's time lacks.
-// No owner has logged such a jump, so a new one must, or the horizon would take it for an outage.
-func unloggedJump(now *clock.Now, applied *Applied) uint64 {
+// unloggedJumps returns the jumps of the time that this node has seen, and that the shard's last entry lacks.
+// No owner has logged those, so a new one must, or the horizon would take them for an outage.
+func unloggedJumps(now *clock.Now, applied *Applied) uint64 {
 	expected := applied.Times.Time + now.Since(applied.Got)
-	if now.JumpedAt < applied.Got || now.Cluster < expected+now.LastJump/2 {
-		return 0
-	}
-	return now.LastJump
+	// This node may have jumped before the entry's owner did, and then got the entry.
+	since := applied.Got - clock.Moment(timeout.Longest.Microseconds())
+	return now.Jumps.Lacked(since, now.Cluster-min(now.Cluster, expected))
 }
 
 // Counted returns the moment from which the odometer counts. That is no earlier than the last entry.
