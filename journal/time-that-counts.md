@@ -17,4 +17,4 @@
 | The same, but a replica tells an age only once it knows of the commit, and the heir takes that as proof | Chosen. Heartbeats and votes already carry ages, so both stories pass. If no voter knows, nothing tells a committed entry from a waiting one, and late is the safe side. |
 
 **Why no test saw it.** The simulator demanded the bug: its check of the odometer's pace held for any steady owner, closed or not, and it counted a life from when the write was sent.
-That check now rests while a shard is closed, for 4 s afterwards, and while an entry with a deadline has waited for a second. A new check demands that the odometer stands while the shard is closed.
+That check now [leaves out](bugs/deadline-counts-from-the-decision.md) the time for which a shard is closed, 4 s afterwards, and what a write with a deadline waits beyond a second. A new check demands that the odometer stands while the shard is closed.

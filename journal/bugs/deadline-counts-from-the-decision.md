@@ -21,6 +21,14 @@ It also showed that the owner and its heir each took a second. They now share on
 
 **The check of the odometer's pace.** After this fix, seed 7000000000000002360 failed it, because a write with a time to live had waited 7.7 s outside the log. The check was then made to rest on the owner's word that such a write waits.
 An independent test found that the seed broke no promise, but that the check had become blind: with an owner that believed in a wait for 40 entries too long, it caught nothing, where it had caught 5 seeds of 60.
-So it now takes that word only while the simulator itself knows of such a write or follow-up that has yet to end. It catches that planted fault again, and the seed passes.
-A second reader still found it looser than before. Any unfinished write with a time to live backs the owner's word, short waits in a row share one timer, and a rest ends the whole spell.
-A check that is as strict would excuse only the spans from a second after each such write reaches the owner until it ends, and never ask the owner. That is not built.
+So it next took that word only while the simulator itself knew of such a write or follow-up that had yet to end.
+A second reader still found it looser than before. Any unfinished write with a time to live backed the owner's word, short waits in a row shared one timer, and a rest ended the whole spell.
+
+**The strict check** is in `sim/check_rests.go`. It never asks the owner whether a write waits, and no rest ends a spell. A rest is only subtracted from the span over which the odometer must keep up.
+
+- A rest is noted when an entry that sets a deadline applies. So a write that is refused, fails or never ends excuses no entry. Entries apply in order, so all the rests that bear on one are known when it is checked.
+- It begins a second after the later of two moments: when the write was first given or forwarded to the owner's machine, and when the owner's clock last showed a time before the entry's. A follow-up or an import has only the second.
+- A read may be answered while such a write still waits. For it alone, a write that has reached the owner and not ended is a rest too, but no earlier than a second after the shard's last entry was begun.
+- A closed shard, and the 4 s after it, are a rest. The horizon is excused nothing, as it does not go by the odometer.
+
+Seed 7000000000000002360 passes, and so do 300 seeds of each of eight families. Two planted bugs hold the check: `a-wait-outlasts-its-commit` and `a-long-wait-closes-the-shard`.

@@ -107,3 +107,18 @@ func TestAnOwnerAndItsHeirShareOneSecondOfGrace(t *testing.T) {
 		s.Less(waited-s.lostTime(), 1100*time.Millisecond)
 	})
 }
+
+// The check of the odometer's pace is what judges this. Each wait excuses only itself, however many there are.
+func TestAWaitPutsOtherDeadlinesOffByNoMoreThanItself(t *testing.T) {
+	tell(t, 7, func(s script) {
+		owner, first, second := s.cast()
+		for range 8 {
+			first.stall(1300 * time.Millisecond)
+			second.stall(1300 * time.Millisecond)
+			s.applyFor(owner, time.Minute)
+			s.runFor(4 * time.Second)
+			s.apply(owner)
+		}
+		s.applyFor(owner, time.Second)
+	})
+}

@@ -112,6 +112,16 @@ var plantedTimeBugs = []plantedBug{
 		old:  "r.got = max(r.got, from)", new: "",
 	},
 	{
+		name: "a-wait-outlasts-its-commit", breaks: OnTime, seeds: ClockSeeds,
+		file: "engine/owner/odometer.go",
+		old:  "s.waiting[0].number <= o.pending.applied", new: "s.waiting[0].number <= o.pending.applied && (o.pending.last == nil || s.waiting[0].number+40 <= o.pending.applied)",
+	},
+	{
+		name: "a-long-wait-closes-the-shard", breaks: OnTime, script: "TestAWaitPutsOtherDeadlinesOffByNoMoreThanItself",
+		file: "engine/owner/odometer.go",
+		old:  "} else if stood > 0 {", new: "} else if stood > 0 {\n\t\tif o.DeadlineWaits() {\n\t\t\ts.until = now.Mono + settleTime\n\t\t}",
+	},
+	{
 		name: "no-age-is-heard", breaks: OnTime, script: "TestFaultsOfEachNodeInTurnPutOffNoDeadline",
 		file: "engine/shard/age.go",
 		old:  "m.Age != 0 &&", new: "false &&",
@@ -182,6 +192,11 @@ var plantedTimeBugs = []plantedBug{
 		name: "jumps-age-ids", breaks: FullWindow, script: "TestAJumpAgesNoIdAndRevivesNone",
 		file: "engine/once/times.go",
 		old:  "minus(step, s.Jumped), window)", new: "step, window)",
+	},
+	{
+		name: "only-the-last-jump-is-logged", breaks: FullWindow, script: "TestSeveralJumpsBetweenOwnersAgeNoId",
+		file: "engine/clock/jumps.go",
+		old:  "slices.Backward(js[:])", new: "slices.Backward(js[len(js)-1:])",
 	},
 	{
 		name: "outages-age-no-id", breaks: FullWindow,
