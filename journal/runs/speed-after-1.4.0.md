@@ -30,7 +30,12 @@ The third machine ran these in order. The new build is 4513ae65. The rule was se
 | | Valkey 9.1.0 | 210,000 | 300 | 209,998 | 9.6 | 31.3 | 90 | 46 | 0 |
 | | New | 360,000 | 300 | 359,961 | 25.2 | **952** | 2,818 | 27.2 | 3 |
 
-No lower rate was tried, so **these runs support no ratio to Valkey**. Version 1.4.0 ran for only a minute, so they do not compare the two builds' tails either.
+One later pair ran for five minutes at 330,000 a second, with no wrong answer. No run of Valkey was beside it, so **these runs support no ratio to Valkey**.
+
+| Build | p50, ms | p99 | p99.9 | µs a write | Withheld |
+|---|--:|--:|--:|--:|--:|
+| 1.4.0 | 29.7 | **523** | 878 | 32.2 | 11 |
+| 4012cf4a | 20.4 | 35.0 | 56 | 28.6 | 2 |
 
 In the middle of each round, both builds ran with `WAYBILL_FIXED_DELAY=27ms`. The first pair was under the profiler.
 
