@@ -173,6 +173,12 @@ At c9cf9aa0 two scripts of `known-simulator` met their own limit of 20 minutes i
 A default run at a load average of 220 failed two tests of real nodes, and both passed in the quiet run that followed. One conformance case met a port that another program had taken.
 `TestRecoveryListsTheWritesInDoubtAndCanDropThem` restarts two nodes while the third is dead, and they took over 10 s to come back. After so long a stop they rightly waited for the third. That test still assumes a quicker restart.
 
+## A machine that has run the tests all day
+
+Twelve raced tests of recoveries failed on a busy machine, most of them because a node did not answer for 30 s. The machine's folder of marks in memory had 116,000 files, left by the nodes of a day's tests.
+A node lists that folder when it starts, and reads every mark when a recovery asks. It deletes a mark only a day after its directory has gone. A real machine has a handful.
+After many runs, delete `/dev/shm/waybill-UID` while no node runs.
+
 ## A node that stopped with room to spare
 
 `TestNodeRunsOnWhenCatchingUpFillsItsDisk` failed in one default run of three, at 7124118a. Our first guess, a change of the catalog's files, was wrong.

@@ -698,6 +698,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [restore-misses-a-running-predecessor](restore-misses-a-running-predecessor.md)
 - [restore-misses-a-running-successor](restore-misses-a-running-successor.md)
 - [restore-misses-old-cluster-without-tls](restore-misses-old-cluster-without-tls.md)
+- [restore-opens-though-it-sees-the-old-cluster](restore-opens-though-it-sees-the-old-cluster.md)
 - [restore-returns-before-ready](restore-returns-before-ready.md)
 - [restore-revives-revoked-tokens](restore-revives-revoked-tokens.md)
 - [restore-revokes-its-own-token](restore-revokes-its-own-token.md)
@@ -744,6 +745,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [scrub-passes-a-patched-file](scrub-passes-a-patched-file.md)
 - [scrub-reads-the-cache](scrub-reads-the-cache.md)
 - [second-jump-forgets-the-first](second-jump-forgets-the-first.md)
+- [second-outbox-moves-the-first](second-outbox-moves-the-first.md)
 - [second-run-ignores-rehearsal](second-run-ignores-rehearsal.md)
 - [second-shortening-drops-outcomes-early](second-shortening-drops-outcomes-early.md)
 - [second-start-in-a-tie-erases-records](second-start-in-a-tie-erases-records.md)

@@ -31,19 +31,22 @@ func (r *restorer) checkOldIsGone(ctx context.Context) error {
 		return nil
 	}
 	ours := nodeAddrs(r.cluster.view())
-	group, ctx := errgroup.WithContext(ctx)
+	group, asking := errgroup.WithContext(ctx)
 	group.SetLimit(256)
 	addrs := slices.Clone(r.plan.Addrs)
-	for _, m := range slices.Concat(r.successors, r.predecessors) {
+	for _, m := range r.othersReplaced() {
 		addrs = append(addrs, m.Addrs...)
 	}
 	slices.Sort(addrs)
 	for _, addr := range slices.Compact(addrs) {
 		if !slices.Contains(ours, addr) {
-			group.Go(func() error { return r.checkOldNode(ctx, addr) })
+			group.Go(func() error { return r.checkOldNode(asking, addr) })
 		}
 	}
-	return group.Wait()
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return r.checkOldBackups(ctx)
 }
 
 func (r *restorer) checkOldNode(ctx context.Context, addr string) error {

@@ -54,8 +54,8 @@ type restorer struct {
 	// revoked has all that the old cluster is known to have revoked, up to the time revokedAt. That is 0 if nothing is known.
 	revoked   revocation.Entries
 	revokedAt uint64
-	// successors are the latest manifests of the clusters that have since been restored from it, and predecessors of those that it replaced.
-	successors, predecessors []*archive.Manifest
+	// successors are the latest manifests of the clusters that have since been restored from it, and others those of all other clusters there.
+	successors, others []*archive.Manifest
 	// oldKeys are the keys of those tokens, if they are known.
 	oldKeys []string
 	// revokeLast is what would revoke the restore's own token, and owed what the nodes revoke by themselves in case it does not get to that.

@@ -26,47 +26,80 @@ func (r *restorer) noteRehearsal(ctx context.Context) {
 	}
 }
 
-// noteReplaced has the backup of each cluster that the restore replaces retire that cluster, should both come back.
-func (r *restorer) noteReplaced(ctx context.Context) {
-	if !r.Replaces {
-		return
+// oldBackup is the continuous backup, if any, of a cluster that the restore replaces.
+type oldBackup struct {
+	archive.Series
+	// lastCut was that cluster's latest when the restore began, and was then at least so old.
+	lastCut uint64
+	age     time.Duration
+}
+
+// oldBackups leaves out the clusters that were seen to be retired.
+func (r *restorer) oldBackups() (all []oldBackup) {
+	add := func(id string, addrs []string, lastCut uint64, age time.Duration) {
+		if !slices.ContainsFunc(addrs, func(addr string) bool { _, retired := r.sawRetired.Load(addr); return retired }) {
+			all = append(all, oldBackup{archive.Series{Bucket: r.From, Cluster: id, Name: archive.Following}, lastCut, age})
+		}
 	}
-	r.leaveWord(ctx, r.origin.Cluster, r.plan.Addrs, r.lastCut, r.cutAge)
-	others := slices.Concat(r.successors, r.predecessors)
+	add(r.origin.Cluster, r.plan.Addrs, r.lastCut, r.cutAge)
+	others := r.othersReplaced()
 	for _, m := range others {
 		if isLatest := !slices.ContainsFunc(others, func(other *archive.Manifest) bool { return other.Cluster == m.Cluster && other.Cut > m.Cut }); isLatest {
-			r.leaveWord(ctx, m.Cluster, m.Addrs, m.Cut, 0)
+			add(m.Cluster, m.Addrs, m.Cut, 0)
+		}
+	}
+	return all
+}
+
+func (b oldBackup) hasGrown(cuts []archive.Cut) bool {
+	return len(cuts) > 0 && cuts[len(cuts)-1].Time > b.lastCut
+}
+
+// checkOldBackups finds an old cluster that runs out of the restore's reach.
+func (r *restorer) checkOldBackups(ctx context.Context) error {
+	for _, b := range r.oldBackups() {
+		cuts, err := b.Cuts(ctx)
+		if err != nil {
+			return err
+		}
+		if b.hasGrown(cuts) {
+			return fmt.Errorf("the old cluster %s still runs, as its backup has saved cuts during this restore. If this restore is to replace it, "+
+				"stop it, or retire it and stop that backup. If no client will write to the restored one, give --beside-old", b.Cluster)
+		}
+	}
+	return nil
+}
+
+// noteReplaced has the backup of each cluster that the restore replaces retire that cluster, should both come back.
+func (r *restorer) noteReplaced(ctx context.Context) {
+	if r.Replaces {
+		for _, b := range r.oldBackups() {
+			r.leaveWord(ctx, b)
 		}
 	}
 }
 
-// leaveWord takes a cluster's latest cut when the restore began, and the least age that it then had. It leaves no word for a cluster
-// that was seen to be retired, or whose backup may not have stopped: that is the live cluster, beside a rehearsal that can't reach it.
-func (r *restorer) leaveWord(ctx context.Context, id string, addrs []string, lastCut uint64, age time.Duration) {
+// leaveWord leaves none for a backup that may not have stopped: that is the live cluster's, beside a rehearsal that can't reach it.
+func (r *restorer) leaveWord(ctx context.Context, b oldBackup) {
 	const maxWait = time.Minute
-	if slices.ContainsFunc(addrs, func(addr string) bool { _, retired := r.sawRetired.Load(addr); return retired }) {
-		return
-	}
-	series := r.plan.Series
-	series.Cluster, series.Name = id, archive.Following
-	age = max(age+time.Since(r.began), r.now().Sub(time.UnixMicro(int64(lastCut)))-maxClocksBehind)
-	cuts, err := series.Cuts(ctx)
+	age := max(b.age+time.Since(r.began), r.now().Sub(time.UnixMicro(int64(b.lastCut)))-maxClocksBehind)
+	cuts, err := b.Cuts(ctx)
 	wait := overdueAfter(cuts) - age
 	if wait > 0 && wait <= maxWait && sleep.For(ctx, wait) == nil {
 		wait = 0
-		cuts, err = series.Cuts(ctx)
+		cuts, err = b.Cuts(ctx)
 	}
 	switch {
 	case err != nil || len(cuts) == 0:
-	case cuts[len(cuts)-1].Time > lastCut:
-		r.Say(fmt.Sprintf("the backup of cluster %s has saved cuts during this restore, so that cluster runs. Unless this is a rehearsal, retire it now", id))
+	case b.hasGrown(cuts):
+		r.Say(fmt.Sprintf("the backup of cluster %s has saved cuts during this restore, so that cluster runs. Unless this is a rehearsal, retire it now", b.Cluster))
 	case wait <= 0:
-		err = series.NoteReplaced(ctx, r.cluster.view().Cluster)
+		err = b.NoteReplaced(ctx, r.cluster.view().Cluster)
 	default:
 		err = errors.New("that backup's next cut is not yet overdue, so it may still run")
 	}
 	if err != nil {
-		r.Say(fmt.Sprintf("could not leave word for the backup of cluster %s, which would retire that cluster if it came back: %v", id, err))
+		r.Say(fmt.Sprintf("could not leave word for the backup of cluster %s, which would retire that cluster if it came back: %v", b.Cluster, err))
 	}
 }
 

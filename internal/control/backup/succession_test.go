@@ -21,7 +21,7 @@ func TestOnlyABackupThatHasPlainlyStoppedIsToldToRetireItsCluster(t *testing.T) 
 	require.Equal(t, 3*time.Minute, overdueAfter(append(cuts, archive.Cut{Time: 30 * minute})), "one stall is not its interval")
 }
 
-func TestNoWordIsLeftForABackupThatMakesACutDuringTheRestore(t *testing.T) {
+func TestABackupThatMakesACutDuringARestoreStopsItAndGetsNoWord(t *testing.T) {
 	const second = 1_000_000
 	restored := nodeThatAnswers(t, func(string) any { return admin.Whereabouts{Protocol: peer.Protocol, Cluster: "abc123"} })
 	for lastCut, isLeft := range map[uint64]bool{2 * second: false, 3 * second: true, 4 * second: true} {
@@ -32,8 +32,12 @@ func TestNoWordIsLeftForABackupThatMakesACutDuringTheRestore(t *testing.T) {
 			_, err := series.Commit(t.Context(), archive.Manifest{Cluster: "old", Format: cluster.BaseFormat, Cut: (cut + 1) * second}, second)
 			require.NoError(t, err)
 		}
-		r := restorer{RestoreConfig: RestoreConfig{Say: func(string) {}}, cluster: restored, plan: &archive.Plan{Series: series}, began: time.Now()}
-		r.leaveWord(t.Context(), "old", nil, lastCut, time.Hour)
+		r := restorer{
+			RestoreConfig: RestoreConfig{From: to, Replaces: true, Say: func(string) {}}, cluster: restored,
+			plan: new(archive.Plan), origin: admin.Origin{Cluster: "old"}, lastCut: lastCut, began: time.Now(),
+		}
+		require.Equal(t, isLeft, r.checkOldIsGone(t.Context()) == nil, lastCut)
+		r.noteReplaced(t.Context())
 		words, err := to.List(t.Context(), "old/follow/replaced-by")
 		require.NoError(t, err)
 		require.Equal(t, isLeft, len(words) > 0, lastCut)

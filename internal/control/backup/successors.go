@@ -3,29 +3,25 @@ package backup
 import (
 	"context"
 	"fmt"
-	"slices"
 
 	"github.com/parcelwise/waybill/internal/control/backup/archive"
 )
 
 // readSuccessors finds the latest manifests of the clusters that descend from one by restores. To go back behind a restore undoes none of their revocations.
-// It leaves out rehearsals, but not a real restore of one. It also finds those of the cluster's predecessors.
+// It leaves out rehearsals, but not a real restore of one.
 func (r *restorer) readSuccessors(ctx context.Context, cluster string) error {
 	all, err := allSeries(ctx, r.From, r.Key, func(string) {})
 	if err != nil {
 		return err
 	}
-	bySource, earlier := map[string][]*archive.Manifest{}, r.earlier().Clusters
+	bySource := map[string][]*archive.Manifest{}
 	for _, s := range all {
 		if s.Cluster == cluster {
 			continue
 		}
 		// Another cluster's backup must not keep this one from being restored.
 		if m, err := s.Latest(ctx); m != nil {
-			bySource[m.RestoredFrom] = append(bySource[m.RestoredFrom], m)
-			if slices.Contains(earlier, m.Cluster) {
-				r.predecessors = append(r.predecessors, m)
-			}
+			bySource[m.RestoredFrom], r.others = append(bySource[m.RestoredFrom], m), append(r.others, m)
 		} else if err != nil {
 			r.Say(fmt.Sprintf("passing over what %v may have revoked: %v", s, err))
 		}
