@@ -15,6 +15,10 @@ var oversize = &Answer{Outcome: "INVALID", Cause: "TOO_LARGE", Reason: "the writ
 
 // itemsAnswered lets each lane go by the first of its items that the call has left where it was.
 func (m *Machine) itemsAnswered(f *flight, answers []*Answer) {
+	if f.ended != nil {
+		m.cancelAnswered(f, answers[0])
+		return
+	}
 	answered, failed := int64(0), false
 	for i, e := range f.entries {
 		l, a := f.lanes[i], answers[i]
@@ -95,6 +99,7 @@ func (m *Machine) justExpired(e *entry) bool {
 
 // fail has l try again later, after an answer that settled nothing, or nil.
 func (m *Machine) fail(f *flight, l *lane, a *Answer) {
+	m.noteFence(a)
 	switch {
 	case a == nil:
 		l.silences++

@@ -21,6 +21,8 @@ type stream struct {
 	// through is the highest number of its writes that have ended. toldUnder is the lineage of this opening's last farewell, and misses counts failed calls.
 	through, misses int64
 	toldUnder       string
+	// cancelledIn has, by shard, the lineage of the cancel that stands in for its farewell.
+	cancelledIn map[int64]string
 
 	claimedAt, failures, retryAt int64
 	trouble                      *Answer
@@ -199,6 +201,7 @@ func (m *Machine) streamFailed(f *flight, a *Answer) {
 	}
 	s.stale, s.retryAt = true, f.sentAt+m.pause(s.failures, s.trouble)
 	s.failures++
+	m.noteFence(a)
 	if s.misses++; a != nil && a.Stuck {
 		s.misses = maxMisses
 	}

@@ -54,6 +54,8 @@ type shard struct {
 	// It has no owner until downUntil. Ids from before recovery number recovered are lost, as are those without a lineage below fence.
 	downUntil, fullUntil, fence int64
 	recovered                   int
+	// closedUntil is when it serves again, after a restore or a recovery.
+	closedUntil int64
 	// recoveredAt outlasts a restore, which gives each shard the latest of all.
 	recoveredAt int64
 	// orphaned is the time of the last follow-up that has outlived its write.
@@ -77,6 +79,8 @@ type cluster struct {
 	applied               int
 	// tables is set if the shards have stream tables, as from format 9 on.
 	tables bool
+	// fencedFor is how long a shard stays closed after a restore or a recovery.
+	fencedFor int64
 	// hidesParts is set if the token has prefixes.
 	hidesParts bool
 	// folded is the seq up to which the tables have folded all streams.
@@ -121,6 +125,7 @@ func (s *shard) cut(at int64) (claims bool) {
 
 func (c *cluster) recover(s *shard, at int64) {
 	c.noteRecovery(s)
+	s.closedUntil = c.now + c.fencedFor
 	date := c.now/minute*minute - second
 	if c.now/minute <= c.generation {
 		date = append([]int64{c.restoredAt}, c.steps...)[len(c.steps)]
@@ -140,6 +145,7 @@ func (c *cluster) restoreFrom(source dates, at int64) {
 	c.steps, c.inherited = nil, c.recoveredAt
 	for _, s := range c.shards {
 		s.cut(at)
+		s.closedUntil = c.now + c.fencedFor
 		s.recovered, s.fence, s.orphaned, s.orphans, s.recoveredAt = 0, 0, 0, nil, c.recoveredAt
 	}
 }
@@ -162,6 +168,9 @@ func refusal(cause api.Cause) Answer {
 	return Answer{Outcome: api.Refusal(cause, "").Outcome.String(), Cause: cause.String()}
 }
 
+// isAway reports whether an answer is from a shard that does not serve.
+func isAway(a Answer) bool { return a.Cause == "NO_OWNER" || a.Cause == "RESTORING" }
+
 // lookUp returns STILL_OPEN for an id that may yet apply.
 func (c *cluster) lookUp(s *shard, id Item) Answer {
 	var restores, recoveries int
@@ -172,6 +181,8 @@ func (c *cluster) lookUp(s *shard, id Item) Answer {
 	switch later := s.latest[id.Client] > id.Seq; {
 	case c.now < s.downUntil:
 		return Answer{Outcome: "UNKNOWN", Cause: "NO_OWNER", Stuck: s.downUntil-c.now > 4*second}
+	case c.fencedFor > 0 && c.now < s.closedUntil:
+		return refusal(api.Cause_RESTORING)
 	case id.Seq < c.now-c.keep:
 		return Answer{Outcome: "EXPIRED"}
 	case recorded:
@@ -198,7 +209,7 @@ func (c *cluster) hasLostNothingSince(s *shard, id Item) bool {
 // decide returns the answer for a write or a cancel, unless it is to be evaluated.
 func (c *cluster) decide(s *shard, id Item) (a Answer, fresh bool) {
 	switch a = c.lookUp(s, id); {
-	case a.Cause != "NO_OWNER" && id.Seq < c.horizon():
+	case !isAway(a) && id.Seq < c.horizon():
 		return Answer{Outcome: "EXPIRED"}, false
 	case a.Cause != "STILL_OPEN":
 		return a, false
@@ -336,7 +347,7 @@ func (c *cluster) serve(call Call, scans []*scan) *Reply {
 	case Claim:
 		r.Answers = []Answer{c.claim(call)}
 	case Read:
-		if a := c.lookUp(c.shardOf(api.ClaimKey(call.Stream)), Item{}); a.Cause == "NO_OWNER" {
+		if a := c.lookUp(c.shardOf(api.ClaimKey(call.Stream)), Item{}); isAway(a) {
 			return &Reply{Refusal: &a}
 		}
 		const page = 3
@@ -385,7 +396,7 @@ func (c *cluster) serve(call Call, scans []*scan) *Reply {
 			if id.Lineage == "" && c.lostClaims && (a.Cause == "NEVER_ARRIVED" || a.Cause == "STILL_OPEN" || a.Outcome == "EXPIRED" && a.Position == 0) {
 				c.noteMissed(s, id.Client)
 			}
-			if id.Lineage != "" && a.Cause != "NO_OWNER" && api.IsStream([]byte(id.Client)) && !c.hasLostNothingSince(s, id) {
+			if id.Lineage != "" && !isAway(a) && api.IsStream([]byte(id.Client)) && !c.hasLostNothingSince(s, id) {
 				a.KeptFrom = c.searchFrom(s, id)
 			}
 			r.Answers = append(r.Answers, a)

@@ -43,6 +43,10 @@ var mostExpiredUnsent = map[string]int{
 
 	"copy late sleep forget recover restore undo tables relapse dates unaware": 64,
 	"copy late sleep recover restore tables relapse dates unaware":             38,
+
+	"late sleep restore tables putback dates fences":                         8,
+	"late sleep forget recover restore tables putback dates fences":          11,
+	"copy late sleep recover restore undo tables parts putback dates fences": 8,
 }
 
 func (w *world) expiredUnsent() (count int) {

@@ -10,6 +10,8 @@ type flight struct {
 	lanes   []*lane
 	// stream is that of a claim or a read.
 	stream *stream
+	// ended is the stream of a cancel that stands in for a farewell.
+	ended *stream
 	// apart says that it is for lanes in trouble.
 	apart bool
 }

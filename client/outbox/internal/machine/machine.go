@@ -73,7 +73,7 @@ func (m *Machine) Step(now int64) Output {
 	if m.inTouch() {
 		owed := m.owedFarewells()
 		m.claim(lanes, owed)
-		m.send(lanes, len(owed) > 0)
+		m.send(lanes, len(owed) > 0 && m.fencedUnder != m.lineage)
 		m.awaitLate(lanes)
 	}
 	m.noteTrouble()

@@ -31,9 +31,20 @@ func (w *world) checkOrderAcrossCopies() {
 			// The two share a shard only by a part, and the earlier one's home was recovered once both had applied.
 			home := w.shardOf(earlier.key)
 			undoneAlone := home != w.shardOf(s.key) && home.recoveredAt >= first.at
-			if !claimedFirst && !farewellLost && !claimsDown && !undoneAlone {
+			// While shards are fenced, a cancel stands in for the farewell. It is made only in the later write's home.
+			fenced := w.fencedFor > 0 && home != w.shardOf(s.key)
+			if !claimedFirst && !farewellLost && !claimsDown && !undoneAlone && !fenced {
 				w.t.Fatalf("%s applied before %s, which an older copy of the file then sent", s.name, earlier.name)
 			}
+		}
+	}
+}
+
+// checkAllHaveEnded is for a cancel that stands in for a stream's farewell in one shard.
+func (d *device) checkAllHaveEnded(stream string, s *shard) {
+	for _, r := range d.rows {
+		if r.Stream == stream && d.shardOf(r.Key) == s {
+			d.t.Fatalf("an id of %s was cancelled, and %s is still queued", stream, r.scan.name)
 		}
 	}
 }

@@ -31,6 +31,8 @@ type past struct {
 	// toldUnder is the lineage in which the records lack no farewell, and tellingUnder the one that the misses count for.
 	// A new token starts that count anew.
 	toldUnder, tellingUnder string
+	// fencedUnder is the last lineage in which a shard was found fenced. Writes then wait for no farewell (overdue.go).
+	fencedUnder string
 }
 
 func (m *Machine) streamPrefix() string { return m.config.Name + "/" + string(api.StreamMark) }

@@ -55,8 +55,15 @@ func datedMixes() (dated []string) {
 	return append(dated, "copy late sleep recover restore tables relapse dates unaware", "copy late sleep forget recover restore undo tables relapse dates unaware")
 }
 
+// In fencedMixes, a shard stays closed for a while after a restore or a recovery.
+var fencedMixes = []string{
+	"late sleep restore tables putback dates fences",
+	"late sleep forget recover restore tables putback dates fences",
+	"copy late sleep recover restore undo tables parts putback dates fences",
+}
+
 func TestRandomFaultsNeverDoubleLoseOrReorder(t *testing.T) {
-	for _, mix := range slices.Concat(mixes, datedMixes()) {
+	for _, mix := range slices.Concat(mixes, datedMixes(), fencedMixes) {
 		t.Run(mix, func(t *testing.T) {
 			t.Parallel()
 			var writes, expired int
@@ -132,6 +139,9 @@ func play(t testing.TB, seed uint64, mix string) *world {
 	}
 	if has("parts") {
 		w.parts, w.hidesParts = pick(w, 10, 50), seed%8 >= 4
+	}
+	if has("fences") {
+		w.fencedFor = pick[int64](w, second, 20*second)
 	}
 	w.tables, w.dated = has("tables"), has("dates")
 	first := w.newDevice(file{})
@@ -313,7 +323,9 @@ func (d *device) putBackAfterALoss(recovers bool) {
 	} else {
 		w.restore(cut)
 	}
-	work(false)
+	if work(false); w.fencedFor > 0 {
+		w.run(w.fencedFor + w.rand.Int64N(2*second))
+	}
 	d.close()
 	w.newDevice(backup).open()
 }

@@ -120,6 +120,8 @@ func (m *Machine) nextCall(l *lane) string {
 			return Cancel
 		case l.silences > 0 && l.silences%2 == 0:
 			return Look // A gateway may refuse only this write, or lose its answers.
+		case m.owedCancel(l) != nil:
+			return Cancel
 		default:
 			return Send
 		}
@@ -178,6 +180,11 @@ func (m *Machine) addIDs(b *batch, l *lane, kind string) {
 	open := l.unanswered()
 	if len(open) == 0 && len(b.items) < most {
 		b.add(l, l.writes[0], doubted(l.writes[0], m.searchItem(l)))
+	}
+	if kind == Cancel && open[0].invalid == nil && open[0].Size <= maxRequest {
+		b.ended = m.owedCancel(l)
+		b.add(l, open[0], Item{Number: open[0].Number, Client: b.ended.name, Seq: m.nextSeq(), Lineage: m.lineage})
+		return
 	}
 	for i, e := range open {
 		if len(b.items) == most || i > 0 && (b.apart || kind == Cancel) {

@@ -317,6 +317,51 @@ var stories = []story{
 		w.drain(second)
 		w.newDevice(backup).open()
 	}, "APPLIED,EXPIRED APPLIED APPLIED"},
+	{"farewell-outlasts-a-restore", "The device is on while a restore runs, and its farewell's shard has no owner at first. The farewell is made once the cluster opens.", func(w *world, d *device) {
+		key, claims := d.keyApartFromClaims()
+		d.scanOffline(key)
+		backup := d.copy()
+		w.drain(5 * second)
+		w.fencedFor = 8 * second
+		w.restore(0)
+		claims.downUntil = w.now + 5*second
+		d.open().scan(key)
+		w.drain(minute)
+		w.run(3 * second)
+		cancels := w.calls[Cancel]
+		d.scan(here, there)
+		w.drain(second)
+		w.expect(Cancel, cancels)
+		d.close()
+		w.newDevice(backup).open()
+	}, "APPLIED,EXPIRED APPLIED APPLIED APPLIED"},
+	{"cancel-for-a-farewell", "A farewell's shard is fenced. Later writes leave at once, behind one cancel, which stops the older copy.", func(w *world, d *device) {
+		key, claims := d.keyApartFromClaims()
+		d.scanOffline(key)
+		backup := d.copy()
+		w.drain(5 * second)
+		w.recover(w.shardOf(key), 0)
+		w.fencedFor = minute
+		w.recover(claims, 0)
+		for d.open(); len(w.scans) < 3; w.drain(second) {
+			d.scan(key)
+		}
+		w.expect(Cancel, 1)
+		d.close()
+		w.sleep(minute)
+		w.newDevice(backup).open()
+	}, "APPLIED,EXPIRED APPLIED APPLIED"},
+	{"cancels-for-a-farewell-are-dropped", "A gateway drops that cancel. The write leaves after some tries.", func(w *world, d *device) {
+		key, claims := d.keyApartFromClaims()
+		d.scanOffline(key)
+		w.drain(5 * second)
+		w.fencedFor = hour
+		w.recover(claims, 0)
+		w.intercept = func(call Call) (*Reply, bool) { return nil, call.Kind == Cancel }
+		d.open().scan(key)
+		w.drain(minute)
+		w.expect(Cancel, 5)
+	}, "APPLIED APPLIED"},
 	{"recovery-undone", "A recovery loses two writes, which get new ids, as does a third. A restore then brings the two back, and they take their former ids.", func(w *world, d *device) {
 		withIDs(d, here, here, here)
 		for _, r := range []row{d.rows[1], d.rows[2]} {

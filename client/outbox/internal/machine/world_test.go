@@ -266,7 +266,9 @@ func (d *device) call(call Call) {
 		if call.Kind == Send {
 			bytes, poison, r.scan.sent = bytes+r.Size, poison || r.scan.poison, true
 		}
-		if call.Kind != Look && (r.Seq != item.Seq || r.Void || r.Lineage != item.Lineage || cmp.Or(r.Client, r.Stream) != item.Client) {
+		if call.Kind == Cancel && item.Client != cmp.Or(r.Client, r.Stream) {
+			d.checkAllHaveEnded(item.Client, d.shardOf(r.Key))
+		} else if call.Kind != Look && (r.Seq != item.Seq || r.Void || r.Lineage != item.Lineage || cmp.Or(r.Client, r.Stream) != item.Client) {
 			d.t.Fatalf("%s left as %+v, and the file has %+v", r.scan.name, item, r.Write)
 		}
 	}

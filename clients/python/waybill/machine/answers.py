@@ -1,10 +1,11 @@
 """What the answers to sends, look-ups and cancels mean."""
 
-from .lanes import Entry, Flight, Lane
+from .lanes import Entry, Flight, Lane, Record
 from .late import is_late
 from .lookback import search_answered
 from .messages import SECOND, Answer, Reply
 from .older import refuses_doubt
+from .past import MAX_MISSES, note_fence
 from .state import MAX_REQUEST, State
 
 # The limit grows while batches are answered within the one time, and halves if they take the other.
@@ -30,6 +31,9 @@ def answers_of(flight: Flight, reply: Reply | None) -> list[Answer | None]:
 
 def items_answered(m: State, flight: Flight, answers: list[Answer | None]) -> None:
     """Lets each lane go by the first of its items that the call has left where it was."""
+    if flight.ended:
+        _cancel_answered(m, flight, flight.ended, answers[0])
+        return
     answered, failed = 0, False
     for i, (e, lane, answer) in enumerate(zip(flight.entries, flight.lanes, answers)):
         if first := i == 0 or lane is not flight.lanes[i - 1]:
@@ -47,6 +51,17 @@ def items_answered(m: State, flight: Flight, answers: list[Answer | None]) -> No
         m.limit = max(m.limit, min(m.limit + answered, 2 * m.used, m.max_in_flight))
     elif took > _SLOW_BATCH and not flight.apart:
         m.limit = max(m.limit // 2, m.first_limit)
+
+
+def _cancel_answered(m: State, flight: Flight, ended: Record, answer: Answer | None) -> None:
+    """If the id was superseded, a later one of the stream does the same work. A gateway may drop all cancels, so enough silences end it too."""
+    lane = flight.lanes[0]
+    if final := answer is not None and answer.outcome != "UNKNOWN" and answer.cause != "UNAUTHENTICATED":
+        lane.recover()
+    else:
+        _fail(m, flight, lane, answer)
+    if final or lane.silences >= MAX_MISSES:
+        ended.cancelled_in[lane.shard] = flight.call.items[0].lineage
 
 
 def _take(m: State, flight: Flight, i: int, answer: Answer) -> bool:
@@ -94,6 +109,7 @@ def _just_expired(m: State, e: Entry) -> bool:
 
 def _fail(m: State, flight: Flight, lane: Lane, answer: Answer | None) -> None:
     """Has the lane try again later."""
+    note_fence(m, answer)
     looked = flight.call.kind == "look"
     if not answer:
         lane.silences += 1

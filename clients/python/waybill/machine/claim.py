@@ -11,7 +11,7 @@ from .late import spare_for
 from .lookback import cleared
 from .messages import Answer, Call, Reply
 from .parts import would_cross
-from .past import MAX_MISSES, farewell, heed_farewell
+from .past import MAX_MISSES, farewell, heed_farewell, note_fence
 from .settle import take_id
 from .state import MAX_ITEMS, State
 
@@ -134,4 +134,5 @@ def _fail(m: State, flight: Flight, record: Record, answer: Answer | None) -> No
         record.trouble = answer
     record.stale, record.retry_at = True, flight.sent_at + m.pause(record.failures, record.trouble)
     record.failures += 1
+    note_fence(m, answer)
     record.misses = MAX_MISSES if answer and answer.stuck else record.misses + 1

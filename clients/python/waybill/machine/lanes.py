@@ -41,6 +41,8 @@ class Record:
     through: int = 0
     told_under: str = ""
     misses: int = 0
+    # By shard, the lineage of the cancel that stands in for its farewell.
+    cancelled_in: dict[int, str] = field(default_factory=dict)
 
     def known(self) -> bool:
         return not self.stale and not self.busy
@@ -185,6 +187,8 @@ class Flight:
     lanes: list[Lane] = field(default_factory=list)
     # That of a claim or a read.
     record: Record | None = None
+    # The stream of a cancel that stands in for a farewell.
+    ended: Record | None = None
     # It is for lanes in trouble.
     apart: bool = False
     sent_at: int = 0

@@ -3,7 +3,8 @@
 import re
 
 from .event import Claim
-from .lanes import Entry, Record
+from .lanes import Entry, Lane, Record
+from .messages import Answer
 from .state import MAX_ITEMS, State
 
 # It bounds the streams that the file remembers.
@@ -47,6 +48,25 @@ def owed_farewells(m: State) -> list[Record]:
     if not (untold := [record for record in m.ended if record.told_under != m.lineage]):
         m.told_under = m.lineage
     return [record for record in untold if record.misses < MAX_MISSES]
+
+
+def note_fence(m: State, answer: Answer | None) -> None:
+    """This is for an answer that has settled nothing. Farewells are tried for as long as any shard is fenced."""
+    if answer and answer.cause == "RESTORING":
+        m.fenced_under = m.lineage
+        for record in m.ended:
+            record.misses = 0
+
+
+def owed_cancel(m: State, lane: Lane) -> Record | None:
+    """A stream whose farewell is not yet made, and which needs a cancel in the lane's shard. That would be a false sign of its unsent writes there."""
+    if m.told_under == m.lineage or m.fenced_under != m.lineage:
+        return None
+    for record in m.ended:
+        overdue = record.told_under != m.lineage and record.cancelled_in.get(lane.shard) != m.lineage
+        if overdue and record is not m.own and all(e.record is not record for e in lane.writes):
+            return record
+    return None
 
 
 def farewell(m: State, record: Record) -> Claim:

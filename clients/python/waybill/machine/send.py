@@ -2,8 +2,9 @@
 
 from .lanes import Flight, Lane, weight_of
 from .lookback import needs_search, search_item
-from .messages import Call, Kind
+from .messages import Call, Item, Kind
 from .older import doubted
+from .past import owed_cancel
 from .state import MAX_ITEMS, MAX_REQUEST, State
 
 # Only a batch's last write may pass this.
@@ -66,8 +67,10 @@ def _next_call(m: State, lane: Lane) -> Kind | None:
             return "look"
         elif e.invalid or e.size > MAX_REQUEST:
             return "cancel"
+        elif lane.looks_next():
+            return "look"
         else:
-            return "look" if lane.looks_next() else "send"
+            return "cancel" if owed_cancel(m, lane) else "send"
     return None
 
 
@@ -107,5 +110,9 @@ def _add_ids(m: State, batch: Flight, lane: Lane) -> None:
     room, writes = min(4 * m.limit, MAX_ITEMS) - len(batch.entries), lane.unanswered()
     if not writes and room:
         batch.add(lane, lane.writes[0], doubted(lane.writes[0], search_item(m, lane)))
+    if batch.call.kind == "cancel" and not writes[0].invalid and writes[0].size <= MAX_REQUEST and (ended := owed_cancel(m, lane)):
+        batch.ended = ended
+        batch.add(lane, writes[0], Item(writes[0].number, ended.name, m.next_seq(), m.lineage))
+        return
     for e in writes[: min(room, 1) if batch.apart or batch.call.kind == "cancel" else room]:
         batch.add(lane, e, e.item())

@@ -26,6 +26,8 @@ class State:
         self.has_file = False
         # The lineage in which their records lack no farewell, and the one that their misses count for.
         self.told_under = self.telling_under = ""
+        # The last lineage in which a shard was found fenced. Writes then wait for no farewell, and cancels stand in for those.
+        self.fenced_under = ""
         # The unsettled writes by number, and by shard. No lane is empty after a step.
         self.entries: dict[int, Entry] = {}
         self.lanes: dict[int, Lane] = {}

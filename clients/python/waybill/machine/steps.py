@@ -136,7 +136,7 @@ class Machine(State):
             note_late(self, lanes)
             owed = owed_farewells(self)
             claim(self, lanes, owed)
-            send(self, lanes, held=bool(owed))
+            send(self, lanes, held=bool(owed) and self.fenced_under != self.lineage)
             await_late(self, lanes)
         self._note_trouble()
         self._saving, self.changed = sorted(self.changed.values(), key=by_number), {}

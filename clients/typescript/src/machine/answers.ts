@@ -1,12 +1,13 @@
 // What the answers to writes, look-ups and cancels do.
 
 import type { Flight } from "./flight.js";
-import type { Entry, Lane } from "./lane.js";
+import type { Entry, Lane, Stream } from "./lane.js";
 import { isLate } from "./late.js";
 import { searchAnswered } from "./lookback.js";
 import type { Machine } from "./machine.js";
 import { divide, garbled, isTokenCause, refusesToken, second, type Answer, type Reply } from "./messages.js";
 import { refusesDoubt } from "./older.js";
+import { maxMisses } from "./past.js";
 import { maxRequest } from "./send.js";
 import { needsRecord } from "./settle.js";
 
@@ -33,6 +34,10 @@ export function answersOf(f: Flight, r?: Reply): (Answer | undefined)[] {
 
 /** Each lane goes by the first of its items that the call has left where it was. */
 export function itemsAnswered(m: Machine, f: Flight, answers: (Answer | undefined)[]): void {
+  if (f.ended) {
+    cancelAnswered(m, f, f.ended.stream, f.ended.lineage, answers[0]);
+    return;
+  }
   let [answered, failed] = [0, false];
   f.entries.forEach((e, i) => {
     const [l, a] = [f.lanes[i], answers[i]];
@@ -101,6 +106,7 @@ function justExpired(m: Machine, e: Entry): boolean {
 
 /** Has l try again later, after an answer that settled nothing, or none. */
 function fail(m: Machine, f: Flight, l: Lane, a?: Answer): void {
+  m.past.noteFence(a);
   const looked = f.call.kind === "look";
   if (!a) {
     l.silences++;
@@ -116,4 +122,18 @@ function fail(m: Machine, f: Flight, l: Lane, a?: Answer): void {
     }
   }
   l.retryAt = f.sentAt + m.pause(l.failures + Math.max(l.silences - 1, 0), l.trouble);
+}
+
+/** If the id was superseded, a later one of the stream does the same work. A gateway may drop all cancels, so enough silences end it too. */
+function cancelAnswered(m: Machine, f: Flight, ended: Stream, lineage: string, a?: Answer): void {
+  const [l] = f.lanes;
+  const final = a !== undefined && a.outcome !== "UNKNOWN" && a.cause !== "UNAUTHENTICATED";
+  if (final) {
+    l.recover();
+  } else {
+    fail(m, f, l, a);
+  }
+  if (final || l.silences >= maxMisses) {
+    ended.cancelledIn.set(l.shard, lineage);
+  }
 }

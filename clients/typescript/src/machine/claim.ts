@@ -165,5 +165,6 @@ function streamFailed(m: Machine, f: Flight, a?: Answer): void {
     s.trouble = a;
   }
   [s.stale, s.retryAt] = [true, f.sentAt + m.pause(s.failures++, s.trouble)];
+  m.past.noteFence(a);
   s.misses = a?.stuck ? maxMisses : s.misses + 1;
 }

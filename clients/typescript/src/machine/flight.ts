@@ -10,6 +10,8 @@ export interface Load {
   lanes: Lane[];
   /** That of a claim or a read. */
   stream?: Stream;
+  /** The stream and the lineage of a cancel that stands in for a farewell. */
+  ended?: { stream: Stream; lineage: string };
   /** It is for lanes in trouble. */
   apart?: boolean;
 }

@@ -23,6 +23,8 @@ export class Stream {
   through = 0;
   toldUnder = "";
   misses = 0;
+  /** By shard, the lineage of the cancel that stands in for its farewell. */
+  readonly cancelledIn = new Map<number, string>();
 
   constructor(readonly name: string) {}
 

@@ -173,7 +173,7 @@ export class Machine extends Contact {
       noteLate(this, lanes);
       const owed = this.past.owed();
       claim(this, lanes, owed);
-      send(this, lanes, owed.length > 0);
+      send(this, lanes, owed.length > 0 && this.past.fencedUnder !== this.lineage);
       awaitLate(this, lanes);
     }
     this.#noteTrouble();

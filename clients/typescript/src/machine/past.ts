@@ -1,8 +1,9 @@
 // Farewells. Under each new lineage the file says which writes have ended, so that no older copy sends one behind a later write.
 
 import type { Claim } from "./event.js";
-import { Stream, type Entry } from "./lane.js";
+import { Stream, type Entry, type Lane } from "./lane.js";
 import type { Machine } from "./machine.js";
+import type { Answer } from "./messages.js";
 import { maxItems } from "./send.js";
 
 /** It bounds the streams that the file remembers. */
@@ -18,6 +19,8 @@ export class Past {
   #toldUnder: string;
   /** The lineage that the misses count for. A new token starts that count anew. */
   tellingUnder = "";
+  /** The last lineage in which a shard was found fenced. Writes then wait for no farewell, and cancels stand in for those. */
+  fencedUnder = "";
 
   constructor(readonly m: Machine) {
     const [toldUnder, ...words] = (m.config.past ?? "").split(",");
@@ -63,6 +66,24 @@ export class Past {
       this.#toldUnder = lineage;
     }
     return untold.filter((s) => s.misses < maxMisses);
+  }
+
+  /** This is for an answer that has settled nothing. Farewells are tried for as long as any shard is fenced. */
+  noteFence(a?: Answer): void {
+    if (a?.cause === "RESTORING") {
+      this.fencedUnder = this.m.lineage;
+      this.ended.forEach((s) => (s.misses = 0));
+    }
+  }
+
+  /** A stream whose farewell is not yet made, and which needs a cancel in the lane's shard. That would be a false sign of its unsent writes there. */
+  owedCancel(l: Lane): Stream | undefined {
+    const { lineage, own } = this.m;
+    const isOverdue = (s: Stream): boolean => s.toldUnder !== lineage && s.cancelledIn.get(l.shard) !== lineage;
+    if (this.#toldUnder === lineage || this.fencedUnder !== lineage) {
+      return undefined;
+    }
+    return this.ended.find((s) => isOverdue(s) && s !== own && l.writes.every((e) => e.stream !== s));
   }
 
   /** It lists the stream's unsettled writes up to the last that has ended, and then the number after that. */

@@ -22,6 +22,7 @@ class Batch implements Load {
   readonly entries: Entry[] = [];
   readonly lanes: Lane[] = [];
   bytes = 0;
+  ended: Load["ended"];
 
   constructor(readonly apart: boolean) {}
 
@@ -101,8 +102,10 @@ function nextCall(m: Machine, l: Lane): ItemsKind | undefined {
       return "look";
     } else if (e.invalid || e.size > maxRequest) {
       return "cancel";
-    } else { // A gateway may refuse only this write, or lose its answers.
-      return l.silences > 0 && l.silences % 2 === 0 ? "look" : "send";
+    } else if (l.silences > 0 && l.silences % 2 === 0) {
+      return "look"; // A gateway may refuse only this write, or lose its answers.
+    } else {
+      return m.past.owedCancel(l) ? "cancel" : "send";
     }
   }
   return undefined;
@@ -153,6 +156,12 @@ function addIDs(m: Machine, b: Batch, l: Lane, kind: ItemsKind): void {
   const [open, room] = [l.unanswered(), Math.min(4 * m.limit, maxItems) - b.items.length];
   if (open.length === 0 && room > 0) {
     b.add(l, l.writes[0], doubted(l.writes[0], searchItem(m, l)));
+  }
+  const stream = kind === "cancel" && !open[0].invalid && open[0].size <= maxRequest && m.past.owedCancel(l);
+  if (stream) {
+    b.ended = { stream, lineage: m.lineage };
+    b.add(l, open[0], { number: open[0].number, client: stream.name, seq: m.nextSeq(), lineage: m.lineage, after: 0 });
+    return;
   }
   open.slice(0, b.apart || kind === "cancel" ? Math.min(room, 1) : room).forEach((e) => b.add(l, e, e.item(0)));
 }

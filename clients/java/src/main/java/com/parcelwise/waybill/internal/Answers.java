@@ -21,8 +21,26 @@ final class Answers {
         contact = machine.contact;
     }
 
+    /** If the id was superseded, a later one of the stream does the same work. A gateway may drop all cancels, so enough silences end it too. */
+    private void cancelAnswered(Flight flight, Answer answer) {
+        Lane lane = flight.lanes.get(0);
+        boolean isFinal = answer != null && !answer.outcome.equals("UNKNOWN") && !answer.because("UNAUTHENTICATED");
+        if (isFinal) {
+            lane.recover();
+        } else {
+            fail(flight, lane, answer);
+        }
+        if (isFinal || lane.silences >= Past.MAX_MISSES) {
+            flight.ended.cancelledIn.put(lane.shard, flight.call.items.get(0).lineage);
+        }
+    }
+
     /** Lets each lane go by the first of its items that the call has left where it was. */
     void itemsAnswered(Flight flight, Answer[] answers) {
+        if (flight.ended != null) {
+            cancelAnswered(flight, answers[0]);
+            return;
+        }
         long answered = 0;
         boolean failed = false;
         for (int i = 0; i < flight.writes.size(); i++) {
@@ -104,6 +122,7 @@ final class Answers {
 
     /** Has the lane try again later, after an answer that settled nothing, or null. */
     private void fail(Flight flight, Lane lane, Answer answer) {
+        machine.past.noteFence(answer);
         boolean looked = flight.call.kind == Kind.LOOK;
         if (answer == null) {
             lane.silences++;

@@ -218,6 +218,7 @@ final class Claims {
         }
         stream.stale = true;
         stream.retryAt = flight.sentAt + machine.pause(stream.failures++, stream.trouble);
+        machine.past.noteFence(answer);
         stream.misses = answer != null && answer.stuck ? Past.MAX_MISSES : stream.misses + 1;
     }
 

@@ -14,6 +14,8 @@ final class Flight {
     long bytes;
     /** That of a claim or a read. */
     Stream stream;
+    /** The stream of a cancel that stands in for a farewell. */
+    Stream ended;
     /** It is for lanes in trouble. */
     boolean apart;
 

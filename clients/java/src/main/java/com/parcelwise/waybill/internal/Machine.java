@@ -205,7 +205,7 @@ public final class Machine {
             lateness.note(left);
             List<Stream> owed = past.owed();
             claims.claim(left, owed);
-            sending.send(left, !owed.isEmpty());
+            sending.send(left, !owed.isEmpty() && !past.fencedUnder.equals(contact.lineage));
             lateness.await(left);
         }
         noteTrouble();

@@ -23,6 +23,8 @@ final class Past {
     private String toldUnder;
     /** The lineage that the misses count for. A new token starts that count anew. */
     String tellingUnder = "";
+    /** The last lineage in which a shard was found fenced. Writes then wait for no farewell, and cancels stand in for those. */
+    String fencedUnder = "";
 
     /** Takes what text() has returned, or null if there is no file. */
     Past(Machine machine, String text) {
@@ -91,6 +93,40 @@ final class Past {
         tellingUnder = lineage;
         toldUnder = told ? lineage : toldUnder;
         return owed;
+    }
+
+    /** This is for an answer that has settled nothing. Farewells are tried for as long as any shard is fenced. */
+    void noteFence(Answer answer) {
+        if (answer != null && answer.because("RESTORING")) {
+            fencedUnder = machine.contact.lineage;
+            for (Stream stream : ended) {
+                stream.misses = 0;
+            }
+        }
+    }
+
+    /** A stream whose farewell is not yet made, and which needs a cancel in the lane's shard. That would be a false sign of its unsent writes there. */
+    Stream owedCancel(Lane lane) {
+        String lineage = machine.contact.lineage;
+        if (toldUnder.equals(lineage) || !fencedUnder.equals(lineage)) {
+            return null;
+        }
+        for (Stream stream : ended) {
+            boolean overdue = !stream.toldUnder.equals(lineage) && !lineage.equals(stream.cancelledIn.get(lane.shard));
+            if (overdue && stream != machine.own && !hasWriteOf(lane, stream)) {
+                return stream;
+            }
+        }
+        return null;
+    }
+
+    private static boolean hasWriteOf(Lane lane, Stream stream) {
+        for (Pending write : lane.writes) {
+            if (write.record == stream) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** It lists the stream's unsettled writes up to the last that has ended, and then the number after that. */

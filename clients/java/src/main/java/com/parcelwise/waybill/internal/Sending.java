@@ -97,8 +97,10 @@ final class Sending {
                 return Kind.LOOK;
             } else if (write.invalid != null || write.size > MAX_REQUEST) {
                 return Kind.CANCEL;
+            } else if (lane.isTurnToLook()) {
+                return Kind.LOOK;
             } else {
-                return lane.isTurnToLook() ? Kind.LOOK : Kind.SEND;
+                return machine.past.owedCancel(lane) == null ? Kind.SEND : Kind.CANCEL;
             }
         }
         return null;
@@ -153,6 +155,11 @@ final class Sending {
         List<Pending> open = lane.unanswered();
         if (open.isEmpty() && batch.writes.size() < most) {
             batch.add(lane, lane.first(), Older.doubted(lane.first(), machine.lookback.begin(lane)));
+        }
+        if (batch.call.kind == Kind.CANCEL && open.get(0).invalid == null && open.get(0).size <= MAX_REQUEST) {
+            batch.ended = machine.past.owedCancel(lane);
+            batch.add(lane, open.get(0), new Call.Item(open.get(0).number, batch.ended.name, machine.contact.nextSeq(), machine.contact.lineage, 0));
+            return;
         }
         for (Pending write : open) {
             if (batch.writes.size() == most || write != open.get(0) && (batch.apart || batch.call.kind == Kind.CANCEL)) {

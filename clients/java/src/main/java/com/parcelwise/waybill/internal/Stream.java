@@ -20,6 +20,8 @@ final class Stream {
     long through, misses;
     /** The lineage of this opening's last farewell. */
     String toldUnder = "";
+    /** By shard, the lineage of the cancel that stands in for its farewell. */
+    final Map<Long, String> cancelledIn = new HashMap<>();
 
     Stream(String name) {
         this.name = name;
