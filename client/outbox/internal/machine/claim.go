@@ -21,6 +21,8 @@ type stream struct {
 	// through is the highest number of its writes that have ended. toldUnder is the lineage of this opening's last farewell, and misses counts failed calls.
 	through, misses int64
 	toldUnder       string
+	// toldBelow is where its next farewell goes on, if the last had no room for all, or 0.
+	toldBelow int64
 	// cancelledIn has, by shard, the lineage of the cancel that stands in for its farewell.
 	cancelledIn map[int64]string
 
@@ -138,7 +140,7 @@ func (m *Machine) claimAnswered(f *flight, a *Answer) {
 	}
 	m.learn(s, f.call.Event)
 	if len(f.entries) == 0 {
-		s.toldUnder = f.call.Lineage
+		m.farewellMade(s, parseClaim(f.call.Event))
 	}
 	// A lane whose ids have failed meanwhile takes these in their turn.
 	for _, l := range m.lanes {
@@ -179,7 +181,7 @@ func (m *Machine) learn(s *stream, event string) {
 	s.claims, s.last = s.claims+1, c.tag
 	s.failures, s.retryAt, s.trouble = 0, 0, nil
 	if c.farewell {
-		m.heedFarewell(s, c.numbers)
+		m.heedFarewell(s, c)
 		return
 	}
 	for i, number := range c.numbers {

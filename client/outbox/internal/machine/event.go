@@ -14,10 +14,12 @@ type claim struct {
 	numbers []int64
 	// A farewell gives no ids. It says that the writes below its last number have ended, apart from those that it lists.
 	farewell bool
+	// A farewell that goes on from the one before says nothing of the writes below its first number.
+	continued bool
 }
 
 // farewellWord ends a farewell. Libraries that do not know it take the event for a claim of no writes.
-const farewellWord = " farewell"
+const farewellWord, continuedWord = " farewell", " continued"
 
 // noMoreIDs stands for the lineage in a claim that gives its writes up.
 const noMoreIDs = "expired"
@@ -39,18 +41,22 @@ func (c claim) String() string {
 	if c.farewell {
 		event += farewellWord
 	}
+	if c.continued {
+		event += continuedWord
+	}
 	return event
 }
 
 // parseClaim returns a claim of no writes if no outbox wrote the event.
 func parseClaim(event string) claim {
+	event, continued := strings.CutSuffix(event, continuedWord)
 	event, farewell := strings.CutSuffix(event, farewellWord)
 	words := strings.Split(event, " ")
 	empty := claim{tag: words[0]}
 	if len(words) != 4 || numberOf(words[1]) == 0 {
 		return empty
 	}
-	c := claim{tag: words[0], seq: numberOf(words[1]), lineage: words[2], farewell: farewell}
+	c := claim{tag: words[0], seq: numberOf(words[1]), lineage: words[2], farewell: farewell, continued: continued}
 	for _, text := range strings.Split(words[3], ",") {
 		ends := strings.Split(text, "-")
 		first, last := numberOf(ends[0]), numberOf(ends[len(ends)-1])

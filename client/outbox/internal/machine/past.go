@@ -81,7 +81,7 @@ func (m *Machine) owedFarewells() (owed []*stream) {
 	told := true
 	for _, s := range m.ended {
 		if m.tellingUnder != m.lineage {
-			s.misses, s.retryAt = 0, 0
+			s.misses, s.retryAt, s.toldBelow = 0, 0, 0
 		}
 		if told = told && s.toldUnder == m.lineage; s.toldUnder != m.lineage && s.misses < maxMisses {
 			owed = append(owed, s)
@@ -96,19 +96,32 @@ func (m *Machine) owedFarewells() (owed []*stream) {
 // farewell lists the stream's unsettled writes up to the last that has ended, and then the number after that.
 func (m *Machine) farewell(s *stream) claim {
 	numbers := []int64{s.through + 1}
+	if s.toldBelow != 0 {
+		numbers = append(numbers, s.toldBelow)
+	}
 	for _, e := range m.entries {
-		if e.stream == s && e.Number < s.through {
+		if e.stream == s && e.Number > s.toldBelow && e.Number < s.through {
 			numbers = append(numbers, e.Number)
 		}
 	}
 	slices.Sort(numbers)
-	return claim{seq: m.nextSeq(), lineage: m.lineage, numbers: numbers[:min(len(numbers), maxItems)], farewell: true}
+	return claim{seq: m.nextSeq(), lineage: m.lineage, numbers: numbers[:min(len(numbers), maxItems)], farewell: true, continued: s.toldBelow != 0}
+}
+
+// farewellMade leaves the stream untold if a long backlog has filled the farewell.
+func (m *Machine) farewellMade(s *stream, c claim) {
+	if len(c.numbers) < maxItems || c.numbers[maxItems-1] > s.through {
+		s.toldUnder = c.lineage
+	} else if c.lineage == m.lineage {
+		s.toldBelow, s.misses = c.numbers[maxItems-1], 0
+	}
 }
 
 // heedFarewell gives up the writes that have ended in another copy of the file. One that has an id still gets that id's result.
-func (m *Machine) heedFarewell(s *stream, numbers []int64) {
+func (m *Machine) heedFarewell(s *stream, c claim) {
 	for _, e := range m.entries {
-		if place, listed := slices.BinarySearch(numbers, e.Number); e.stream == s && !listed && place < len(numbers) {
+		place, listed := slices.BinarySearch(c.numbers, e.Number)
+		if e.stream == s && !listed && place < len(c.numbers) && (place > 0 || !c.continued) {
 			e.givenUp = true
 		}
 	}

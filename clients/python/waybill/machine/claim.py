@@ -11,7 +11,7 @@ from .late import spare_for
 from .lookback import cleared
 from .messages import Answer, Call, Reply
 from .parts import would_cross
-from .past import MAX_MISSES, farewell, heed_farewell, note_fence
+from .past import MAX_MISSES, farewell, farewell_made, heed_farewell, note_fence
 from .settle import take_id
 from .state import MAX_ITEMS, State
 
@@ -89,7 +89,7 @@ def claim_answered(m: State, flight: Flight, record: Record, answer: Answer | No
         return
     _learn(m, record, flight.call.event)
     if not flight.entries:
-        record.told_under = flight.call.lineage
+        farewell_made(m, record, parse_claim(flight.call.event))
     first, end = flight.call.seq, flight.call.seq + len(flight.entries)
     for lane in m.lanes.values():  # One whose ids have failed meanwhile takes these in their turn.
         if lane.writes[0].record is not record or not (ids := lane.ids()) or any(e.is_listed() for e in ids):
@@ -117,7 +117,7 @@ def _learn(m: State, record: Record, event: str) -> None:
     record.claims, record.last = record.claims + 1, made.tag
     record.failures, record.retry_at, record.trouble = 0, 0, None
     if made.farewell:
-        heed_farewell(m, record, made.numbers)
+        heed_farewell(m, record, made)
         return
     for seq, number in enumerate(made.numbers, made.seq):
         if not (e := m.entries.get(number)) or e.record is not record:

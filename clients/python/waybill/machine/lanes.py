@@ -41,6 +41,8 @@ class Record:
     through: int = 0
     told_under: str = ""
     misses: int = 0
+    # It is where its next farewell goes on, if the last had no room for all, or 0.
+    told_below: int = 0
     # By shard, the lineage of the cancel that stands in for its farewell.
     cancelled_in: dict[int, str] = field(default_factory=dict)
 

@@ -44,7 +44,7 @@ def owed_farewells(m: State) -> list[Record]:
     if m.telling_under != m.lineage:
         m.telling_under = m.lineage
         for record in m.ended:
-            record.misses = record.retry_at = 0
+            record.misses = record.retry_at = record.told_below = 0
     if not (untold := [record for record in m.ended if record.told_under != m.lineage]):
         m.told_under = m.lineage
     return [record for record in untold if record.misses < MAX_MISSES]
@@ -71,13 +71,22 @@ def owed_cancel(m: State, lane: Lane) -> Record | None:
 
 def farewell(m: State, record: Record) -> Claim:
     """It lists the stream's unsettled writes up to the last that has ended, and then the number after that."""
-    numbers = sorted(e.number for e in m.entries.values() if e.record is record and e.number < record.through)
-    return Claim("", m.next_seq(), m.lineage, [*numbers, record.through + 1][:MAX_ITEMS], farewell=True)
+    numbers = [record.told_below] if record.told_below else []
+    numbers += sorted(e.number for e in m.entries.values() if e.record is record and record.told_below < e.number < record.through)
+    return Claim("", m.next_seq(), m.lineage, [*numbers, record.through + 1][:MAX_ITEMS], farewell=True, continued=bool(record.told_below))
 
 
-def heed_farewell(m: State, record: Record, numbers: list[int]) -> None:
+def farewell_made(m: State, record: Record, made: Claim) -> None:
+    """Leaves the stream untold if a long backlog has filled the farewell."""
+    if len(made.numbers) < MAX_ITEMS or made.numbers[-1] > record.through:
+        record.told_under = made.lineage
+    elif made.lineage == m.lineage:
+        record.told_below, record.misses = made.numbers[-1], 0
+
+
+def heed_farewell(m: State, record: Record, made: Claim) -> None:
     """Gives up the writes that have ended in another copy of the file. One that has an id still gets that id's result."""
-    listed = set(numbers)
+    listed, above = set(made.numbers), made.numbers[0] if made.continued else 0
     for e in m.entries.values():
-        if e.record is record and e.number < numbers[-1] and e.number not in listed:
+        if e.record is record and above < e.number < made.numbers[-1] and e.number not in listed:
             e.given_up = True

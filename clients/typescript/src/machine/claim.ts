@@ -110,7 +110,7 @@ export function claimAnswered(m: Machine, f: Flight, { seq, lineage, event }: { 
   }
   learn(m, s, event);
   if (f.entries.length === 0) {
-    s.toldUnder = lineage;
+    m.past.farewellMade(s, claimOf(event));
   }
   for (const l of m.lanes.values()) { // A lane whose ids have failed meanwhile takes these in their turn.
     const ids = l.ids();
@@ -143,10 +143,10 @@ export function readAnswered(m: Machine, f: Flight, r?: Reply, refusal?: Answer)
 
 /** Takes the stream's next claim. */
 function learn(m: Machine, s: Stream, event: string): void {
-  const { tag, seq, lineage, numbers, farewell } = claimOf(event);
+  const { tag, seq, lineage, numbers, farewell, continued } = claimOf(event);
   [s.claims, s.last, s.failures, s.retryAt, s.trouble] = [s.claims + 1, tag, 0, 0, undefined];
   if (farewell) {
-    return m.past.heed(s, numbers);
+    return m.past.heed(s, numbers, continued ? numbers[0] : 0);
   }
   numbers.forEach((number, i) => {
     const e = m.entries.get(number);

@@ -3,6 +3,7 @@
 const maxNumbers = 1000;
 /** Libraries that do not know this word take a farewell for a claim of no writes. */
 const farewellWord = " farewell";
+const continuedWord = " continued";
 
 /** The writes' ids count up from seq. */
 export interface Claim {
@@ -12,9 +13,11 @@ export interface Claim {
   numbers: number[];
   /** It gives no ids, and says that the writes below its last number have ended, apart from those that it lists. */
   farewell?: boolean;
+  /** A farewell that goes on from the one before says nothing of the writes below its first number. */
+  continued?: boolean;
 }
 
-export function eventOf({ tag, seq, lineage, numbers, farewell }: Claim): string {
+export function eventOf({ tag, seq, lineage, numbers, farewell, continued }: Claim): string {
   const ranges: string[] = [];
   for (let i = 0; i < numbers.length; i++) {
     const first = numbers[i];
@@ -23,11 +26,13 @@ export function eventOf({ tag, seq, lineage, numbers, farewell }: Claim): string
     }
     ranges.push(first === numbers[i] ? `${first}` : `${first}-${numbers[i]}`);
   }
-  return `${tag} ${seq} ${lineage} ${ranges.join(",")}${farewell ? farewellWord : ""}`;
+  return `${tag} ${seq} ${lineage} ${ranges.join(",")}${farewell ? farewellWord : ""}${continued ? continuedWord : ""}`;
 }
 
 /** Returns a claim of no writes if no outbox wrote the event. */
-export function claimOf(event: string): Claim {
+export function claimOf(text: string): Claim {
+  const continued = text.endsWith(continuedWord);
+  const event = continued ? text.slice(0, -continuedWord.length) : text;
   const farewell = event.endsWith(farewellWord);
   const words = (farewell ? event.slice(0, -farewellWord.length) : event).split(" ");
   const empty: Claim = { tag: words[0], seq: 0, lineage: "", numbers: [] };
@@ -45,7 +50,7 @@ export function claimOf(event: string): Claim {
       numbers.push(number);
     }
   }
-  return { tag: words[0], seq: numberOf(words[1]), lineage: words[2], numbers, farewell };
+  return { tag: words[0], seq: numberOf(words[1]), lineage: words[2], numbers, farewell, continued };
 }
 
 function numberOf(text: string): number {

@@ -23,6 +23,8 @@ export class Stream {
   through = 0;
   toldUnder = "";
   misses = 0;
+  /** It is where its next farewell goes on, if the last had no room for all, or 0. */
+  toldBelow = 0;
   /** By shard, the lineage of the cancel that stands in for its farewell. */
   readonly cancelledIn = new Map<number, string>();
 

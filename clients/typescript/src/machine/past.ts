@@ -59,7 +59,7 @@ export class Past {
     }
     if (this.tellingUnder !== lineage) {
       this.tellingUnder = lineage;
-      this.ended.forEach((s) => (s.misses = s.retryAt = 0));
+      this.ended.forEach((s) => (s.misses = s.retryAt = s.toldBelow = 0));
     }
     const untold = this.ended.filter((s) => s.toldUnder !== lineage);
     if (untold.length === 0) {
@@ -88,16 +88,25 @@ export class Past {
 
   /** It lists the stream's unsettled writes up to the last that has ended, and then the number after that. */
   farewell(s: Stream): Omit<Claim, "tag"> {
-    const open = [...this.m.entries.values()].filter((e) => e.stream === s && e.number < s.through).map((e) => e.number);
-    const numbers = [...open, s.through + 1].sort((a, b) => a - b).slice(0, maxItems);
-    return { seq: this.m.nextSeq(), lineage: this.m.lineage, numbers, farewell: true };
+    const open = [...this.m.entries.values()].filter((e) => e.stream === s && e.number > s.toldBelow && e.number < s.through).map((e) => e.number);
+    const numbers = [s.toldBelow, ...open, s.through + 1].filter(Boolean).sort((a, b) => a - b).slice(0, maxItems);
+    return { seq: this.m.nextSeq(), lineage: this.m.lineage, numbers, farewell: true, continued: s.toldBelow !== 0 };
+  }
+
+  /** Leaves the stream untold if a long backlog has filled the farewell. */
+  farewellMade(s: Stream, { numbers, lineage }: Claim): void {
+    if (numbers.length < maxItems || numbers[maxItems - 1] > s.through) {
+      s.toldUnder = lineage;
+    } else if (lineage === this.m.lineage) {
+      [s.toldBelow, s.misses] = [numbers[maxItems - 1], 0];
+    }
   }
 
   /** Gives up the writes that have ended in another copy of the file. One that has an id still gets that id's result. */
-  heed(s: Stream, numbers: number[]): void {
+  heed(s: Stream, numbers: number[], above: number): void {
     const listed = new Set(numbers);
     for (const e of this.m.entries.values()) {
-      e.givenUp ||= e.stream === s && e.number < numbers[numbers.length - 1] && !listed.has(e.number);
+      e.givenUp ||= e.stream === s && e.number > above && e.number < numbers[numbers.length - 1] && !listed.has(e.number);
     }
   }
 }

@@ -6,13 +6,15 @@ import java.util.List;
 /** An event in a stream's record, such as "K7Q2M4X9B3TA 1799070000123456 LINEAGE 1-16,20". The writes' ids count up from seq. */
 final class Claim {
     /** Libraries that do not know this word take a farewell for a claim of no writes. */
-    private static final String FAREWELL = " farewell";
+    private static final String FAREWELL = " farewell", CONTINUED = " continued";
 
     final String tag, lineage;
     final long seq;
     final List<Long> numbers = new ArrayList<>();
     /** It gives no ids, and says that the writes below its last number have ended, apart from those that it lists. */
     boolean isFarewell;
+    /** A farewell that goes on from the one before says nothing of the writes below its first number. */
+    boolean isContinued;
 
     Claim(String tag, long seq, String lineage) {
         this.tag = tag;
@@ -21,7 +23,8 @@ final class Claim {
     }
 
     /** Returns a claim of no writes if no outbox wrote the event. */
-    static Claim parse(String event) {
+    static Claim parse(String text) {
+        String event = text.replaceFirst(CONTINUED + "\\z", "");
         String[] words = event.replaceFirst(FAREWELL + "\\z", "").split(" ", -1);
         Claim empty = new Claim(words[0], 0, "");
         if (words.length != 4 || numberOf(words[1]) == 0) {
@@ -29,6 +32,7 @@ final class Claim {
         }
         Claim claim = new Claim(words[0], numberOf(words[1]), words[2]);
         claim.isFarewell = event.endsWith(FAREWELL);
+        claim.isContinued = text.endsWith(CONTINUED);
         for (String range : words[3].split(",", -1)) {
             String[] ends = range.split("-", -1);
             long first = numberOf(ends[0]), last = numberOf(ends[ends.length - 1]);
@@ -55,7 +59,7 @@ final class Claim {
                 text.append('-').append(numbers.get(i));
             }
         }
-        return text.append(isFarewell ? FAREWELL : "").toString();
+        return text.append(isFarewell ? FAREWELL : "").append(isContinued ? CONTINUED : "").toString();
     }
 
     /** Returns 0 unless the text is all digits, and under 2^53. */

@@ -66,7 +66,7 @@ final class Claims {
         }
         learn(flight.stream, flight.call.event);
         if (flight.writes.isEmpty()) {
-            flight.stream.toldUnder = flight.call.lineage;
+            machine.past.farewellMade(flight.stream, Claim.parse(flight.call.event));
         }
         long first = flight.call.seq, end = first + flight.writes.size();
         for (Lane lane : machine.lanes.values()) {
@@ -193,7 +193,7 @@ final class Claims {
         stream.failures = stream.retryAt = 0;
         stream.trouble = null;
         if (claim.isFarewell) {
-            machine.past.heed(stream, claim.numbers);
+            machine.past.heed(stream, claim.numbers, claim.isContinued ? claim.numbers.get(0) : 0);
             return;
         }
         for (int i = 0; i < claim.numbers.size(); i++) {

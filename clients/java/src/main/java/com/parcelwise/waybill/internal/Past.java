@@ -83,7 +83,7 @@ final class Past {
         boolean told = true;
         for (Stream stream : ended) {
             if (!tellingUnder.equals(lineage)) {
-                stream.misses = stream.retryAt = 0;
+                stream.misses = stream.retryAt = stream.toldBelow = 0;
             }
             told &= stream.toldUnder.equals(lineage);
             if (!stream.toldUnder.equals(lineage) && stream.misses < MAX_MISSES) {
@@ -132,8 +132,11 @@ final class Past {
     /** It lists the stream's unsettled writes up to the last that has ended, and then the number after that. */
     Claim farewell(Stream stream) {
         List<Long> numbers = new ArrayList<>();
+        if (stream.toldBelow != 0) {
+            numbers.add(stream.toldBelow);
+        }
         for (Pending write : machine.pending.values()) {
-            if (write.record == stream && write.number < stream.through) {
+            if (write.record == stream && write.number > stream.toldBelow && write.number < stream.through) {
                 numbers.add(write.number);
             }
         }
@@ -142,14 +145,26 @@ final class Past {
         Claim claim = new Claim(machine.tags.next(), machine.contact.nextSeq(), machine.contact.lineage);
         claim.numbers.addAll(numbers.subList(0, Math.min(numbers.size(), Sending.MAX_ITEMS)));
         claim.isFarewell = true;
+        claim.isContinued = stream.toldBelow != 0;
         return claim;
     }
 
+    /** Leaves the stream untold if a long backlog has filled the farewell. */
+    void farewellMade(Stream stream, Claim claim) {
+        if (claim.numbers.size() < Sending.MAX_ITEMS || claim.numbers.get(Sending.MAX_ITEMS - 1) > stream.through) {
+            stream.toldUnder = claim.lineage;
+        } else if (claim.lineage.equals(machine.contact.lineage)) {
+            stream.toldBelow = claim.numbers.get(Sending.MAX_ITEMS - 1);
+            stream.misses = 0;
+        }
+    }
+
     /** Gives up the writes that have ended in another copy of the file. One that has an id still gets that id's result. */
-    void heed(Stream stream, List<Long> numbers) {
+    void heed(Stream stream, List<Long> numbers, long above) {
         Set<Long> listed = new HashSet<>(numbers);
         for (Pending write : machine.pending.values()) {
-            write.givenUp |= write.record == stream && write.number < numbers.get(numbers.size() - 1) && !listed.contains(write.number);
+            boolean isCovered = write.number > above && write.number < numbers.get(numbers.size() - 1);
+            write.givenUp |= write.record == stream && isCovered && !listed.contains(write.number);
         }
     }
 }

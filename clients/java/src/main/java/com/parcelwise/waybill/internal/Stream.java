@@ -20,6 +20,8 @@ final class Stream {
     long through, misses;
     /** The lineage of this opening's last farewell. */
     String toldUnder = "";
+    /** It is where its next farewell goes on, if the last had no room for all, or 0. */
+    long toldBelow;
     /** By shard, the lineage of the cancel that stands in for its farewell. */
     final Map<Long, String> cancelledIn = new HashMap<>();
 
