@@ -43,7 +43,9 @@ For a while, a write was also never taken to be older than the latest cluster ti
 **What is left.** The wall clock still decides if the opening that queued the write had not heard from a node since the recovery, and the table can't speak either.
 That is so in format 8, for a stream of 1.3.0, and if the write's floor is from before the upgrade. A write whose opening had not heard from a node has no floor, and for it a folded stream of the same name, or a table that began with an upgrade, is enough.
 The two histories above hold there unchanged, as the cluster has nothing of the original's write that it could tell from another's.
+`TestTwinHistoriesLookTheSame` plays both histories in the model of format 10, with a folded stream, and finds that the outbox is told the same in each, byte for byte. So only a table that never folds could end that case, at a row for nearly every scan, for ever.
+The boot clock would still spare a device that was not switched off between the put and the next opening. That was not built.
 
 **Test.** The case "stream tables need no clock" of `lostclaim_test.go` in `client/outbox`, `TestASearchNeedsNoAgeOnceOutcomesAreGone` in `internal/engine/owner`,
 and the story `clock-behind-after-a-recovery`. The script that showed the bug with Python's library passed in format 9, and still failed in format 8.
-`test/known/early-clock-expires-young-write` shows the bug in format 8, and stays for as long as that is the default.
+`test/known/early-clock-expires-young-write` shows the bug in format 8.

@@ -60,8 +60,9 @@ If the stream's row has been folded, a write counts as found if its floor, or el
 
 **What is left.** A backup whose write looks young by a wrong clock is still sent again if the table can't speak: for a stream of 1.3.0, for a write that was sent before the upgrade,
 and for a file that had never heard from a node and whose stream has been folded. The twins above hold there unchanged.
+`TestTwinHistoriesLookTheSame` plays both histories in the model of format 10, with a folded stream, and finds that the outbox is told the same in each, byte for byte. The map's dates don't help, as the one date that is missing is that of the put.
 
 **Test.** `TestASearchFindsTheFollowUpOfALostWrite` in `internal/engine/owner`, the conformance case `outbox-lost-claim-forgotten`, `lostclaim_test.go` in `client/outbox`, which has real nodes with outcomes kept and forgotten,
 and the stories `lost-claim-and-write`, `lost-claim-long-ago`, `clock-set-back-after-a-recovery`, `format-5-through-a-recovery`, `offline-for-long` and `queued-after-a-recovery`.
 Format 9 has `TestASearchFindsALostWritesFollowUpOnceItsNoteIsGone`, the third case of `lostclaim_test.go`, and the story `lost-claim-on-a-clock-set-back`.
-`test/known/lost-claim-doubles-a-follow-up` shows the bug in format 8, and stays for as long as that is the default.
+`test/known/lost-claim-doubles-a-follow-up` shows the bug in format 8.

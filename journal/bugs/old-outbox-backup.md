@@ -47,6 +47,11 @@ So a sound file lost each bare `add` or `move` of a field that exists, a "delive
 A write of 1.0.0 has no identity, so an equal write or event of that name counted as its sign. An independent test of the libraries lost sound writes in two ways by that:
 `depot/van-2` made an equal write, which ended three of `depot/van-1`; and a file's own follow-up appended the same text as its later write. Neither attempt was released.
 
+**Tried: wait for the caller's word.** With [this patch](../runs/old-writes-wait-for-a-word.patch) of Go's machine, an older library's write gets no id until the program says that the file is no backup.
+That can't double a write or lose one. But every sound file then stops, with the later writes of those shards behind it: the stories `lain-for-long` and `lain-through-a-recovery` never end.
+Nor can the wait be kept to the files that are in doubt. Nothing in such a file bounds when its write may have been sent, so all are in doubt in any cluster that has ever forgotten an outcome.
+A program can't know that its file was put back, so each would give the word always. It was not kept.
+
 **The rule.** An older library's write without an id ends as `EXPIRED` only on a sign that this very write was sent, never for want of proof that it was not.
 A write of 1.1.0 has an identity of its own, so no other write or follow-up can pass for it. Its look-up brings the write, and the owner looks for an outcome of that identity, and then for its first event among the newest 10,000, in at most 8 pages.
 The file's time plays no part, also after a forced recovery. Only a write with a floor, which an earlier id leaves, is [judged by its age](lost-claim-doubles-a-follow-up.md) then.
@@ -55,7 +60,7 @@ The file's time plays no part, also after a forced recovery. Only a write with a
 
 **What is left.** A backup applies a write again that 1.0.0 has sent, or that 1.1.0 has sent if its outcome is gone and no event of it is found.
 
-A second look, by reasoning alone, confirms both pairs of histories. The nodes could keep the outcomes of 1.1.0's writes for good from now on. But that would break `--keep-outcomes`, and bring back none that are gone.
+A second look, by reasoning alone, confirms both pairs of histories. `TestTwinHistoriesLookTheSame` plays the first pair in the model, and finds that the outbox is told the same in each, byte for byte. The nodes could keep the outcomes of 1.1.0's writes for good from now on. But that would break `--keep-outcomes`, and bring back none that are gone.
 
 **Test.** `TestABackupOf110OutlastsItsOutcomes` in `clients/conformance`, the stories `sent-long-ago` and `sent-too-long-ago`, and `doubted_test.go` and `signs_test.go` in `internal/engine/owner`.
 `TestASoundOlderFileOutlastsAllOutcomes`, `TestOlderFilesThatHaveLainForLong`, Go's `TestAnOlderFileThatHasLainForLongSendsAllItsWrites`, and the stories `lain-for-long` and `lain-through-a-recovery` have the sound file.

@@ -28,6 +28,7 @@ File and cluster are the same in both, events too.
 |---|---|
 | [The file's time](old-outbox-backup.md) | 1.0.0 may make a second id as soon as the window has closed, and a sound file that went offline in mid-send is as old. |
 | Give the write up only if its record exists | A parcel's record nearly always does, so most such sound files would lose a write. |
+| [Wait for the caller's word](old-outbox-backup.md) that the file is no backup | It was tried in the model for all older writes, and stops every sound file. |
 | Look for an outcome with the write's fingerprint, under any client of that name | Built, and undone. |
 
 **Built, and undone.** The look-up of a write of 1.0.0 brought the write. If the shard had a later outcome of an equal write under that name, the answer was `EXPIRED`. That mended the script.
