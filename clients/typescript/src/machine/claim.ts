@@ -103,7 +103,7 @@ function launchClaim(m: Machine, s: Stream, made: Omit<Claim, "tag">, writes: En
   m.launch({ kind: "claim", stream: s.name, client: name + tag, seq, lineage, from: s.last, to: tag, event }, { stream: s, entries: writes });
 }
 
-export function claimAnswered(m: Machine, f: Flight, { seq, lineage, event }: { seq: number; lineage: string; event: string }, a?: Answer): void {
+export function claimAnswered(m: Machine, f: Flight, { seq, event }: { seq: number; event: string }, a?: Answer): void {
   const s = f.stream!;
   if (a?.outcome !== "APPLIED") {
     return streamFailed(m, f, a);
