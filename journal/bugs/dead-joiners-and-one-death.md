@@ -1,6 +1,6 @@
 # dead-joiners-and-one-death
 
-**State.** Open.
+**State.** Fixed in format 10.
 
 **Found by** an independent test of the fix of [two-dead-joiners-stop-a-lone-node](two-dead-joiners-stop-a-lone-node.md).
 
@@ -15,6 +15,13 @@
 | A strict majority of the established nodes will do. | They are that majority, and the others are three of five. |
 | That, and half of all count only with half of the established. | It holds on one map. But the others may have the next, in which the joiners are established. |
 
-n1 and n2 can't tell that cut from the three deaths. They could if a join ended only once most of the established nodes had noted it on their disks. That was not built.
+n1 and n2 can't tell that cut from the three deaths. They could if a join ended only once most of the established nodes had noted it on their disks.
 
-**Test.** `test/known/dead-joiners-and-one-death` is expected to fail. `TestOnlyOneSideOfACutTellsTheTimeDuringAJoin` in `internal/engine/clock` fails under both rules.
+**Fix.** The second rule, and a join that ends in two edits (`clock/joiners.go`). The first edit *admits* the joiner. While one is admitted, the established nodes can vote alone only if all are there, as before.
+The balancer makes the second edit once half of them have the first, so any majority of them has a node that knows better.
+
+**Cost.** One more edit for a join. Joiners no longer make up for dead established nodes: if most of three or more die in the seconds between a joiner's first vote and the end of its join, the rest tell no time.
+If a joiner and an established node both die between the two edits, the old wait is back.
+
+**Test.** `TestDeadJoinersAndOneDeathCostNoTime` in `internal/engine/clock`, and `TestOnlyOneSideOfAnyCutTellsTheTimeDuringAJoinInSteps`, which tries every cut of seven nodes at each step.
+`TestAJoinEndsOnlyOnceHalfOfTheOthersKnowThatItIsAboutTo` has the balancer's part. `test/known/dead-joiners-and-one-death` passes in format 10, and is expected to fail in format 9.

@@ -23,6 +23,8 @@ type Node struct {
 	Gone bool `json:"gone,omitempty"`
 	// Joining nodes have yet to vote in a shard, so all the others together can do without them. The balancer ends that.
 	Joining bool `json:"joining,omitempty"`
+	// Admitted is set for the last step of that, in format 10. Without it most of the others can do without the node.
+	Admitted bool `json:"admitted,omitempty"`
 	// FoundingDisk is the disk that the node founded the cluster with, or zero
 	// if it joined later. Only that disk may create replicas out of nothing.
 	FoundingDisk DiskID `json:"founding_disk,omitempty"`

@@ -24,3 +24,28 @@ func TestANodeIsJoiningUntilItVotesOrIsGivenNothing(t *testing.T) {
 	require.False(t, w.Nodes[3].Joining)
 	require.True(t, w.Nodes[4].Joining)
 }
+
+func TestAJoinEndsOnlyOnceHalfOfTheOthersKnowThatItIsAboutTo(t *testing.T) {
+	w := newWorld(3)
+	w.Formats.InUse, w.Revision = cluster.Format10, 7
+	w.Nodes = append(w.Nodes, cluster.Node{ID: 4, Zone: "0", Joining: true})
+	due := []cluster.NodeID{4}
+	step := func(revisions ...uint64) {
+		seen := w.survey()
+		for i, revision := range revisions {
+			report := seen.Reports[cluster.NodeID(i+1)]
+			report.Revision = revision
+			seen.Reports[cluster.NodeID(i+1)] = report
+		}
+		var d decision
+		d.admitted, d.joined = endJoins(seen, due)
+		d.apply(w.State)
+		w.Revision++
+	}
+	step(7, 7, 7, 7)
+	require.True(t, w.Nodes[3].Joining && w.Nodes[3].Admitted)
+	step(8, 7, 7, 8)
+	require.True(t, w.Nodes[3].Joining && w.Nodes[3].Admitted)
+	step(9, 9, 7, 8)
+	require.False(t, w.Nodes[3].Joining || w.Nodes[3].Admitted)
+}

@@ -49,6 +49,8 @@ type decision struct {
 	gone map[cluster.NodeID]bool
 	// joined has those that are joining no more.
 	joined []cluster.NodeID
+	// admitted has those that are about to be.
+	admitted []cluster.NodeID
 	// seats is nil if they stay as they are.
 	seats []cluster.NodeID
 	// keepers is nil if they stay as they are.
@@ -58,7 +60,7 @@ type decision struct {
 }
 
 func (d decision) empty() bool {
-	return len(d.changes)+len(d.unpin)+len(d.overtake)+len(d.gone)+len(d.joined) == 0 && d.seats == nil && d.keepers == nil
+	return len(d.changes)+len(d.unpin)+len(d.overtake)+len(d.gone)+len(d.joined)+len(d.admitted) == 0 && d.seats == nil && d.keepers == nil
 }
 
 func (d decision) apply(s *catalog.State) {
@@ -76,6 +78,7 @@ func (d decision) apply(s *catalog.State) {
 			s.Nodes[i].Gone = gone
 		}
 		s.Nodes[i].Joining = n.Joining && !slices.Contains(d.joined, n.ID)
+		s.Nodes[i].Admitted = s.Nodes[i].Joining && (n.Admitted || slices.Contains(d.admitted, n.ID))
 	}
 	if d.seats != nil {
 		s.Seats = d.seats
@@ -135,7 +138,7 @@ func (j *judge) decide(now time.Time, state *catalog.State, seen *survey.Survey,
 	d.changes = placement.Next(view)
 	d.unpin = j.expiredPins(now, state)
 	d.gone = j.goneOrBack(now, seen)
-	d.joined = joined(seen, !d.unfinished && len(d.changes) == 0)
+	d.admitted, d.joined = endJoins(seen, joined(seen, !d.unfinished && len(d.changes) == 0))
 	d.seats = nextSeats(state, nodes, seen, voters)
 	unseated, learning := without(voters, state.Seats...), without(state.Seats, voters...)
 	d.unfinished = d.unfinished || len(unseated) > 0 || slices.ContainsFunc(learning, seen.Answered) || state.Keepers.Changing

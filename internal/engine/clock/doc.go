@@ -13,7 +13,7 @@
 // A row that does not count displaces none that does.
 //
 // A node tells time only while the rows of half of the nodes count, leaving out those that are listed as gone.
-// If a row tells of a newer map with more nodes, it must be half of those. Failing that, the rows of all the nodes that are not joining will do for those nodes, and vote alone.
+// If a row tells of a newer map with more nodes, it must be half of those. Failing that, the nodes that are not joining may vote alone (joiners.go).
 // The vote on a value is the highest that a majority of the nodes has reached, or half if no more count. Any such group
 // includes a sound clock, so a minority can't raise a vote.
 //

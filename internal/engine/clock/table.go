@@ -44,8 +44,10 @@ type table struct {
 	own       *row
 	all, rows []*row
 	byID      map[cluster.NodeID]*row
-	// established has those of rows whose nodes are not joining.
-	established []*row
+	// established has those of rows whose nodes are not joining, and admitted also those that are about to end that.
+	established, admitted []*row
+	// joinsInSteps is set in format 10: see joiners.go.
+	joinsInSteps bool
 	// least is the fewest rows that make a vote in any case. The last count was among so many voters.
 	least, voters          int
 	scale, patience, lease int64
@@ -73,10 +75,7 @@ func (t *table) TakeMap(layout *cluster.Map) {
 			}
 		}
 	}
-	t.established = slices.DeleteFunc(slices.Clone(t.rows), func(r *row) bool {
-		node, _ := layout.Node(r.node)
-		return node.Joining
-	})
+	t.takeJoiners(layout)
 	// One node of two would be half. Unless it can serve a shard alone, it has no reason to trust its own clock.
 	t.least = min(layout.Replicas, len(t.rows), 2)
 	if slices.ContainsFunc(layout.Placements, func(p cluster.Placement) bool { return len(p.Nodes) == 1 && p.Nodes[0] == t.own.node }) {
@@ -115,19 +114,14 @@ func (t *table) count() (lag int64, enough bool) {
 			}
 		}
 	}
-	if !t.suffice(len(t.counted)) {
-		if !t.onlyJoinersLack() {
+	if !t.suffice(len(t.counted)) || t.restsOnJoiners() {
+		if !t.establishedSuffice() {
 			return 0, false
 		}
-		t.counted, t.voters = append(t.counted[:0], t.established...), len(t.established)
+		t.counted = slices.DeleteFunc(append(t.counted[:0], t.established...), func(r *row) bool { return !t.counts(r) })
+		t.voters = len(t.established)
 	}
 	return -t.reached(func(r *row) int64 { return -t.age(r) }), true
-}
-
-// onlyJoinersLack reports whether all the established nodes count, and we are one. Half would not do: the rest could have recovered a shard.
-func (t *table) onlyJoinersLack() bool {
-	return t.voters == len(t.rows) && slices.Contains(t.established, t.own) &&
-		!slices.ContainsFunc(t.established, func(r *row) bool { return !t.counts(r) })
 }
 
 func (t *table) suffice(rows int) bool { return rows >= max(t.least, (t.voters+1)/2) }
