@@ -1,6 +1,6 @@
 # copy-meets-only-new-disks
 
-**State.** Fixed in format 9, at any number of elections. What is left needs a copy that was not [detached](../operator-moves-catalogs.md#a-new-id-for-a-copy), and terms from before format 9 that no list has kept.
+**State.** Fixed in format 9, at any number of elections. What is left needs a copy that was not [detached](../operator-moves-catalogs.md#a-new-id-for-a-copy), and a cluster that is still in format 8.
 
 **Found by** reasoning about [ancestry](../ancestry.md), and then stories and seeds in the simulator.
 
@@ -65,8 +65,12 @@ It replaces an earlier rule of the draft, by which a voter that the disk had don
 
 A snapshot that comes before the word is declined and sent again. The owner's first heartbeat asks for the word, so that seldom happens.
 
+**Sixth fix: a replica that no page reaches waits.** A copy that was over 32 terms behind at the upgrade could still be overwritten, or follow the real owner. But all nodes run when format 9 comes into use, so from then on the pages reach every sound replica.
+One that they do not reach now takes no entry, snapshot or removal until the disks of all its voters have weighed it (`noteIfUnpaged` in `shard/archive.go`). It names the missing ones, even if they were removed, and `do-without` lets it go on.
+That is the rule "every old peer" below, but only where no dead node can set it off. It costs an operator's command if a real disk from that long before the upgrade is put back, and one of its old voters is gone.
+
 **Left.** In each case a real disk has not seen the original since the copy, the disks that ran in both histories are gone, and no page reaches back to the copy.
-That is so until format 9 is finalized, and afterwards for a copy that was already over 32 terms behind. It would also be so if 16 terms in a row ended before their owners could log a page that was due.
+That is so until format 9 is finalized. The second row, and a replica that has no vote, stay so afterwards.
 
 | Besides | Then |
 |---|---|
@@ -82,6 +86,10 @@ No later format can mend those. The terms are on no disk any more, so the replic
 That mends the story of the fifth fix, and the simulator's other default tests pass. But in a story with no copy, n3 was away for 40 elections, n1 died, and n3 came back. The shard had no owner 75 s later, though a majority was up on sound disks.
 One dead node must not stop a shard, so it is not in.
 
+**Built, and left out: set the data aside.** With [this patch](../runs/outrun-replica-is-set-aside.patch) a node whose replica can't be compared, and lacks some voter's disk, sets its data aside and is refilled. The copy then follows nobody.
+But a sound replica in format 8 looks the same. In `TestOutrunReplicaServesBesideADeadVoter`, where no copy exists, the node gave up one of the shard's last two disks. `TestReplicaThatNoTermLooksBackOnWaitsForNoRemovedNode` failed too.
+Only a whole directory can be set aside. To keep just the one replica would need a new kind of file, and a command that reads it.
+
 **Not built.** Votes and appends name no id. To check an append, a follower needs the ids of entries that it has not applied, and each append would grow.
 To wait for every former voter would be small, but a sound replica that has missed a move looks the same. It would then need an operator after each replaced machine, and not only after 32 elections.
 
@@ -90,5 +98,5 @@ To wait for every former voter would be small, but a sound replica that has miss
 **Test.** `TestCopyWithALongerLogAcknowledgesNothingToNewMembers` and `stranger_test.go` in `internal/verify/sim`, and the planted bugs `fork-fits-*` and `fork-forgotten-with-its-witness`.
 For the ids, `past_test.go` there and in `internal/engine/shard`, and the planted bugs `fork-of-new-disks-*` and `fork-leaves-a-false-goal`.
 For the comparison, `compare_test.go` in the simulator, and the planted bugs `fork-of-a-common-member-unseen` and `fork-vouched-for-by-a-skipped-voter`.
-For the pages, `archive_test.go` there and in `internal/engine/shard`, and the planted bug `fork-far-back-is-not-asked-for`.
+For the pages, `archive_test.go` there and in `internal/engine/shard`, and the planted bugs `fork-far-back-is-not-asked-for` and `fork-from-before-the-pages-goes-on`.
 `test/known/copy-meets-only-new-disks` plays the first and the last row of what is left in format 8, and is expected to fail.

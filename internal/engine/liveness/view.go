@@ -86,6 +86,9 @@ func (t *Table) Disk(id cluster.NodeID) cluster.DiskID {
 	return 0
 }
 
+// Format returns the one that a node had in use by its last packet.
+func (t *Table) Format(id cluster.NodeID) cluster.Format { return t.lookUp(id).format }
+
 // Mark returns the latest that we have believed of a node.
 func (t *Table) Mark(id cluster.NodeID) identity.Mark { return t.lookUp(id).witnessed.Mark }
 

@@ -103,3 +103,18 @@ func (r *Replica) Complete(w *Word, t *Trace, node cluster.NodeID) {
 		r.ignore(node)
 	}
 }
+
+// noteIfUnpaged takes a word that has shown no fork. All nodes run when format 9 comes into use, so from then on the pages reach every
+// sound replica. One that they do not reach has been out of the cluster since before that, as a copy's has, and nothing can compare it.
+func (r *Replica) noteIfUnpaged(from cluster.NodeID, w *Word) {
+	farAhead := w.Replica.Generation() == r.state.Replica.Generation() && w.Applied.Term >= r.state.Applied.Term+keptTerms
+	if farAhead && !w.Lost && len(r.state.terms) > 0 && r.roster.env.Peers.Format(from) >= cluster.Format9 && !w.Past.goesBackTo(r.doubt.past()) {
+		r.strangers.unpagedAt = r.state.Applied
+	}
+}
+
+// isUnpaged reports whether the replica is such a one. It then neither follows another nor makes way for one, until the
+// disks of all its voters have weighed its own. Only an operator can excuse one of those, even if its node was removed.
+func (r *Replica) isUnpaged() bool {
+	return r.strangers.unpagedAt.Index != 0 && r.strangers.unpagedAt == r.state.Applied
+}

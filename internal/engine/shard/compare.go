@@ -133,6 +133,7 @@ func (r *Replica) noteComparison(from cluster.NodeID, w *Word) {
 	}
 	words := slices.DeleteFunc(r.comparisons.words, func(old comparedWord) bool { return old.replica.Node() == from })
 	r.comparisons.words = append(words, comparedWord{r.comparisonWith(w.Replica), w.Applied.Term, w.Past.goesBackTo(r.doubt.past())})
+	r.noteIfUnpaged(from, w)
 	r.pass(w.Replica)
 	waiting := r.comparisons.held
 	r.comparisons.held = nil

@@ -25,6 +25,8 @@ type strangers struct {
 	// untraced is set while they can't look back as far as the replica. Excused are the nodes that an operator has done without since.
 	untraced bool
 	excused  []cluster.NodeID
+	// unpagedAt is what the replica had applied, when not even another's pages went back that far: see archive.go.
+	unpagedAt raftlog.EntryID
 }
 
 func (r *Replica) isStranger(id membership.ReplicaID) bool { return !r.lists(id) }
@@ -42,6 +44,9 @@ func (r *Replica) HearsStranger() bool { return r.raft.Leader() != 0 && r.isStra
 // that seems removed may be of another. If it truly was, it finds no majority, and the present members elect one of their own.
 func (r *Replica) shuns(m *wire.RaftMessage) bool {
 	from := membership.ReplicaID(m.From)
+	if r.isUnpaged() && r.LacksWitnesses() {
+		return true
+	}
 	if !r.isStranger(from) {
 		return false
 	}

@@ -105,15 +105,16 @@ func (r *Replica) Withstands(theirs Past, senders ...cluster.NodeID) bool {
 // lostWitnesses returns the replica's other voters, if none of their disks has weighed ours, and the ids of terms can't make up for that.
 // Nothing then tells it from the last replica of another history, so only an operator may give it up: by doing without them, or removing them.
 func (r *Replica) lostWitnesses() (nodes []cluster.NodeID) {
-	if !r.strangers.untraced || !r.roster.votes() {
+	needsAll := r.isUnpaged()
+	if !r.strangers.untraced && !needsAll || !r.roster.votes() {
 		return nil
 	}
 	for _, m := range r.state.Group.Members {
 		switch {
-		case !m.Votes() || m.ID == r.state.Replica:
+		case !m.Votes() || m.ID == r.state.Replica, needsAll && r.doubt.agreesWith(m):
 		case r.doubt.agreesWith(m):
 			return nil
-		case r.roster.mayReturn(m.ID.Node()) && !slices.Contains(r.strangers.excused, m.ID.Node()):
+		case (needsAll || r.roster.mayReturn(m.ID.Node())) && !slices.Contains(r.strangers.excused, m.ID.Node()):
 			nodes = append(nodes, m.ID.Node())
 		}
 	}

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"testing"
+	"time"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/base/timeout"
@@ -14,6 +15,10 @@ func init() {
 		name: "fork-far-back-is-not-asked-for", breaks: SameEntries, script: "TestOutrunCopyOfRemovedNodesKeepsItsHistory",
 		file: "engine/shard/vouch.go",
 		old:  "compared, traced = r.comparedSince(", new: "_, traced = r.comparedSince(",
+	}, plantedBug{
+		name: "fork-from-before-the-pages-goes-on", breaks: SameEntries, script: "TestCopyFromBeforeThePagesKeepsItsHistory",
+		file: "engine/shard/compare.go",
+		old:  "r.noteIfUnpaged(from, w)", new: "",
 	})
 }
 
@@ -137,4 +142,73 @@ func TestOutrunReplicaThatDidWithoutAVoterGoesOnByItself(t *testing.T) {
 		n3.start()
 		s.until("it is ready", func() bool { return n3.process.core.Ready() == nil })
 	})
+}
+
+// upgrade finalizes an upgrade while a node is away, as is so for a disk that has been out of the cluster.
+func (s script) upgrade() {
+	s.edit(func(next *cluster.Map) {
+		next.Formats = cluster.Formats{Required: cluster.NewestFormat, InUse: cluster.NewestFormat}
+	})
+	s.runFor(15 * time.Second)
+}
+
+// The copy was made over 32 terms before the upgrade, so no page reaches it.
+func TestCopyFromBeforeThePagesKeepsItsHistory(t *testing.T) {
+	for name, c := range map[string]struct {
+		copied  []int
+		to      []cluster.NodeID
+		removed []cluster.NodeID
+	}{
+		"it did without a voter":        {[]int{2, 3}, []cluster.NodeID{1, 4, 3}, nil},
+		"its voters were removed":       {[]int{1, 2, 3}, []cluster.NodeID{4, 5, 3}, []cluster.NodeID{1, 2}},
+		"it has left the shard as well": {[]int{1, 2, 3}, []cluster.NodeID{4, 5, 6}, []cluster.NodeID{1, 2}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			tellForkOn(t, inBaseFormat(2*len(c.copied)), stopN3, rehearseOn(c.copied...), func(s script, copied *world) {
+				n3 := s.machine(3)
+				s.moveAndWipe(c.to...)
+				for _, id := range c.removed {
+					s.destroy(s.machine(id))
+				}
+				s.outrun()
+				s.upgrade()
+				s.bringBack(n3, copied, true)
+				n3.start()
+				last := n3.process.core.Replica(0).Log().Last()
+				s.runFor(4 * timeout.Longest)
+				s.serve()
+				if r := n3.process.core.Replica(0); r == nil || r.Log().Last() != last {
+					s.violate(SameEntries, "%v has given up its history unasked", n3)
+				} else if leader, _ := r.Leader(); leader != 0 && len(c.removed) == 0 {
+					s.violate(SameEntries, "n3 follows the real owner with a copy's log")
+				}
+				s.NotEmpty(n3.process.core.Report().Waits)
+				s.giveUp(n3)
+			})
+		})
+	}
+}
+
+// A real disk that is as old looks the same. It needs an operator only if one of its voters is gone.
+func TestSoundDiskFromBeforeThePagesGoesOn(t *testing.T) {
+	for name, removed := range map[string]bool{"by itself": false, "with leave": true} {
+		t.Run(name, func(t *testing.T) {
+			tellOn(t, inBaseFormat(6), func(s script) {
+				s.place(0, 1, 2, 3)
+				s.rest()
+				n3 := s.machine(3)
+				if n3.stop(killed); removed {
+					s.moveAndWipe(4, 5, 3)
+					s.destroy(s.machine(1))
+					s.destroy(s.machine(2))
+				}
+				s.outrun()
+				s.upgrade()
+				n3.start()
+				s.runFor(4 * timeout.Longest)
+				s.Equal(removed, s.doWithout(func(m *machine) bool { return m.id <= 2 }))
+				s.until("it is ready", func() bool { return n3.process.core.Ready() == nil })
+			})
+		})
+	}
 }

@@ -242,3 +242,16 @@ func TestReplicaThatNoTermLooksBackOnWaitsForNoRemovedNode(t *testing.T) {
 		})
 	}
 }
+
+// No copy exists, and no disk is harmed.
+func TestOutrunReplicaServesBesideADeadVoter(t *testing.T) {
+	tellOn(t, inBaseFormat(3), func(s script) {
+		n1, _, n3 := s.cast()
+		n3.stop(killed)
+		s.outrun()
+		n1.stop(killed)
+		n3.start()
+		s.runFor(2 * timeout.Longest)
+		s.insist(s.keys[0])
+	})
+}

@@ -284,7 +284,7 @@ var plantedDiskBugs = []plantedBug{
 		old:  "return len(r.state.terms) > 0", new: "return false",
 	},
 	{
-		name: "fork-vouched-for-by-a-skipped-voter", breaks: SameEntries, script: "TestOutrunCopyFollowsNoVoterThatItDidWithout",
+		name: "fork-vouched-for-by-a-skipped-voter", breaks: SameEntries, script: "TestOutrunCopyFollowsNoVoterThatItDidWithout", maskedByWait: true,
 		file: "engine/shard/archive.go",
 		old:  "r.state.archived == 0 ||", new: "true ||",
 	},
