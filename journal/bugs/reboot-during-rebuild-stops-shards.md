@@ -15,3 +15,6 @@
 **Test.** `TestRebootWaitsForAVoterThatIsLongAway` in `internal/verify/sim`.
 
 **Also.** An independent test found that a plain restart of one node began the minute before sidelining again, so that a later reboot stopped shards as well. That went with sidelining, and the wait is now the same as here.
+
+**Left, with statements.** Beside a dead voter, so many disks may be replaced that [the keepers must change](../keepers-during-a-repair.md#when-the-keepers-may-change). That erases all statements, and a machine that reboots in the next second or two waits for the dead one.
+`status` warns meanwhile. A fix needs statements that are held under both lists of keepers at once, and was not tried. `test/known/reboot-during-rebuild-stops-shards` plays it, and is expected to fail.
