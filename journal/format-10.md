@@ -11,6 +11,8 @@ The format is a draft, so it never reaches a user's disk by default. A process a
 
 | Addition | Where it is | Page |
 |---|---|---|
+| The nodes that a shard does not move to during a refill, and the last logged group in a word | `membership.Refill`, `shard.Word.Logged` | [The early removal](bugs/early-removal-spoils-the-old-disk.md) |
+| A joiner that is about to count for the time | `cluster.Node.Admitted` | [Dead joiners](bugs/dead-joiners-and-one-death.md) |
 | A follow-up that waits behind a lock, as a private record of its target | `lock.Deferred`, `lock.Slots` | [Locks](locks-by-evidence.md#follow-ups-and-locks) |
 | The trail of a part's follow-up, the hash that a queued follow-up has of its two keys, and the question about them | `lock.Trail`, `followup.Slot.Pair`, `QueuedFollowUp.then` and `first_then`, `Delivery.awaited` | [Locks](locks-by-evidence.md#the-order-of-follow-ups-across-homes) |
 | A recovery's time, and the restores and recoveries that a backup has been through | `cluster.Recovery.At`, `cluster.Past` in `Restore` and in a manifest | [Floors](outbox-floors.md#exact-dates) |

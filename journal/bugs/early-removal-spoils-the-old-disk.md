@@ -1,6 +1,6 @@
 # early-removal-spoils-the-old-disk
 
-**State.** Open. 1.3.0 does not have it. It is the price of the fix for [replaced-disk-runs-again](replaced-disk-runs-again.md), and applies in formats 8 and 9.
+**State.** Fixed in format 10. 1.3.0 does not have it. It is the price of the fix for [replaced-disk-runs-again](replaced-disk-runs-again.md), and applies in formats 8 and 9.
 
 **Found by** an independent test of that fix, on real nodes.
 
@@ -56,7 +56,7 @@ That argument needs the rebuild on G, which this bug's script does not ask for. 
 | The early removal | Demand 2. A forced recovery ends the wait. |
 | The delay | Demand 1 for five minutes, and demand 2 after that. |
 | The delay, and trust in the first run | Demand 3, if the old disk runs in another machine. Also demand 2 after five minutes, and demand 1 if B reboots too. |
-| The refill's entry lists the gone nodes. A reboot passes over those, and the shard does not move to them until every voter knows that the list is withdrawn. | Only the rebuild on G in demand 2, so this gives up least. It is not built. It needs a new format, the balancer must know of the list, and [two earlier rules](replaced-disk-runs-again.md) for passing over a node each lost a write. |
+| The refill's entry lists the gone nodes. A reboot passes over those, and the shard does not move to them until every voter knows that the list is withdrawn. | Only the rebuild on G in demand 2, so this gives up least. It is the fix below. |
 
 **Considered: a statement about the replaced disk.** [That](../keepers-during-a-repair.md#a-statement-about-a-replaced-disk) meets all three demands when one machine reboots, and is now used beside a dead node that is not listed as gone.
 It can't replace the early removal. It needs about seven nodes, where this script has four, and the keepers forget it when all power fails.
@@ -64,4 +64,16 @@ It can't replace the early removal. It needs about seven nodes, where this scrip
 **Considered: remove a gone node unasked.** Every machine that is off for longer than `--replace-after` would then need an operator and an empty disk to return.
 And one that had joined anew would be unknown to a catalog that is put back, which is [the loss that is left](old-disk-and-reused-former-member.md) of the bug that the wait mends. It was not built.
 
-**Test.** `test/known/early-removal-spoils-the-old-disk` is expected to fail. It passes on 1.3.0, and if n4 is removed first.
+**Fix, in format 10: the shard avoids the gone nodes.** The lost voter stays. The entry that adds its successor lists the gone nodes, and the shard gives none of them a member while the list stands (`membership/refill.go`).
+A rebooted replica then need not ask them. It relies on the list only if the successor's own disk and every other voter answer, and none has logged the refill's end or a further member (`shard/refill.go`).
+
+The list ends when the successor gets its vote. If the refill is called off, it ends only once every other voter has logged that. So the old disk and one voter can serve, and can move the shard to any node but those.
+
+**Cost.**
+
+- If the old disk runs again beside a dead voter, that voter can't be rebuilt on a node that was gone when the refill began. Move the shard elsewhere, or remove that node and let it join anew. The balancer does not know of the list.
+- A refill beside a gone node is now as safe as any other refill, and no safer. If the old disk confirms a write with one voter, and then that voter is put back and the old disk is replaced again, the write is lost.
+  That is [two bad disks](two-bad-disks-lose-a-write.md). The early removal happened to prevent it, and any fix that lets the old disk serve must give that up, as removing the gone node does.
+- A write pays nothing.
+
+**Test.** `avoided_test.go` in the simulator, with two planted bugs. `test/known/early-removal-spoils-the-old-disk` passes in format 10, and is expected to fail in format 9.

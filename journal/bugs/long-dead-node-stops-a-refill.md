@@ -29,7 +29,16 @@ On real nodes, an owner of this version removed voters beside followers of 1.3.0
 
 **Left,** where no [statement stands in for the lost voter](refill-waits-for-an-unrelated-node.md). If the machine reboots before the refill has begun, as when one loss of power destroys a disk, the replica still waits for the dead node.
 All that runs is then the same as in the history of [time-out-excuses-the-holder](time-out-excuses-the-holder.md), where that node holds the only copy of a write.
-So does a replica of a shard that has an even number of voters, or has lost two of five.
+So does a replica of a shard that has lost two of five, or, before format 10, that has an even number of voters.
+In format 10 [a promise not to move to the gone node](early-removal-spoils-the-old-disk.md) takes the place of the early removal.
+
+That promise could be made as soon as a node is gone, and would then end this wait too. But one of three things must give. Take a shard on A, B and C, with G gone.
+
+1. The power fails, and destroys B's disk. A, C and a new disk start.
+2. C dies at that moment, G returns, and A and B rebuild C's replica there. A and G confirm a write. Then G stops, A is put back, B's disk is lost, and the same three start.
+
+The three disks are the same in both. So either they wait in the first, or the write is lost in the second, or G may not take C's place in it. The last would leave a shard short of a replica after one ordinary death, so the wait stays.
+Removing gone nodes unasked chooses the loss, and makes each machine that was off for long join anew.
 `status` names the node. Removing it ends the wait, so remove a dead node once it has been replaced.
 
 **Test.** `long_dead_test.go` in `internal/verify/sim`, the planted bug `reboot-passes-over-any-gone-node`, and [the check that copies return](../three-copies.md).

@@ -40,6 +40,7 @@ In the first case, any majority of the original has a second disk that has run t
 
 The last point came from the first 400 fresh seeds with forks, of which four failed without it. In three, a copy's disk met the three sound disks of a shard that it was not in, after all had rebooted.
 Each took itself for the only one that was behind, and a majority that is behind waits for an operator. In the fourth the witness had just owned up itself. Nothing was lost in any.
+At first a replica without a vote also counted as going on without a voter. In seed 15000000031000728 that kept a witness from saying anything, so only voters count now.
 
 Each run notes the second point in the identity's file. The witness tells its part in one more mark at the end of the trail that it shows. That mark names no disk and no run, so 1.4.0 passes over it, and no format is needed.
 While only the absence of a third node keeps the two from deciding, the log and `status` say to bring that node back, and no longer advise at once to give a disk up.

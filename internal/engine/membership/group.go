@@ -68,6 +68,8 @@ type Group struct {
 	// Placement is the newest that the shard has acted on. An owner with an
 	// older view of the catalog therefore cannot undo a move.
 	Placement cluster.Placement
+	// Refill is empty before format 10.
+	Refill Refill
 }
 
 // lostDisk is a disk that no node runs on. Zero would not do, as that is the disk of any node out of contact.
@@ -162,8 +164,12 @@ func (g *Group) Spare(test func(Member) bool) int {
 
 // Append appends the group's encoding to buf.
 func (g *Group) Append(buf []byte) []byte {
-	buf = codec.AppendUint(buf, len(g.Members))
-	for _, m := range g.Members {
+	buf = codec.AppendUint(buf, len(g.Members)+len(g.Refill.Avoided))
+	members := slices.Clip(g.Members)
+	for _, node := range g.Refill.Avoided {
+		members = append(members, Member{ID: ReplicaID(node), Disk: cluster.DiskID(g.Refill.Successor), Role: avoidedNode})
+	}
+	for _, m := range members {
 		buf = codec.AppendUint(buf, m.ID)
 		buf = codec.AppendFixed(buf, uint64(m.Disk))
 		buf = codec.AppendUint(buf, m.Role)
@@ -182,6 +188,10 @@ func ReadGroup(r *codec.Reader) Group {
 	var g Group
 	for range r.Count() {
 		m := Member{ID: ReplicaID(r.Uint()), Disk: cluster.DiskID(r.Fixed()), Role: Role(r.Uint())}
+		if m.Role == avoidedNode {
+			g.Refill = Refill{ReplicaID(m.Disk), append(g.Refill.Avoided, m.ID.Node())}
+			continue
+		}
 		if m.Role == sidelinedVoter {
 			m.Role = Voter
 		}

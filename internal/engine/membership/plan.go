@@ -19,8 +19,11 @@ type Situation struct {
 	CaughtUp func(Member) bool
 	// Zone returns the zone that a node is in.
 	Zone func(cluster.NodeID) string
-	// SomeNodeIsGone reports whether the map lists a node that is not expected back.
-	SomeNodeIsGone func() bool
+	// GoneNodes returns a new list of the map's nodes that are not expected back. AvoidsGoneNodes is set in format 10: see refill.go.
+	GoneNodes       func() []cluster.NodeID
+	AvoidsGoneNodes bool
+	// HasLoggedGroup reports whether a member's disk has the entry that made Group.
+	HasLoggedGroup func(Member) bool
 	// Unstated are the learners that have not had the time to leave their statements with the keepers.
 	Unstated []ReplicaID
 }
@@ -70,6 +73,9 @@ func (s *Situation) Plan() Step {
 			learning = true
 		}
 	}
+	if step := s.tendRefill(); step.Change != nil {
+		return step
+	}
 	if lost, early := s.leavesEarly(surplus); early {
 		return s.change(func(g *Group) { g.remove(lost) })
 	}
@@ -90,7 +96,7 @@ func (s *Situation) Plan() Step {
 			continue
 		}
 		missing = true
-		if disk := s.Disk(node); disk != 0 {
+		if disk := s.Disk(node); disk != 0 && !s.Group.Refill.Avoids(node) {
 			return s.change(func(g *Group) { g.addLearner(node, disk) })
 		}
 	}
@@ -110,10 +116,10 @@ func (s *Situation) Plan() Step {
 // leavesEarly returns a voter whose node is to be refilled on another disk, if it should be removed before its successor has caught up.
 // While such a voter is a member, a replica that reboots waits for every node, and would wait for a gone one for good.
 // One voter of an odd number can go without making a majority any smaller. The price is that its disk can never
-// count again, so this is done only beside a gone node. See journal/bugs/long-dead-node-stops-a-refill.md.
+// count again, so this is done only beside a gone node, and only before format 10. See journal/bugs/long-dead-node-stops-a-refill.md.
 func (s *Situation) leavesEarly(surplus []Member) (ReplicaID, bool) {
 	for _, m := range surplus {
-		if slices.Contains(s.Target().Nodes, m.ID.Node()) && s.Group.voters()%2 == 1 && s.SomeNodeIsGone() {
+		if slices.Contains(s.Target().Nodes, m.ID.Node()) && s.Group.voters()%2 == 1 && !s.AvoidsGoneNodes && len(s.GoneNodes()) > 0 {
 			return m.ID, true
 		}
 	}
@@ -136,6 +142,9 @@ func (s *Situation) leaveJoint() Step {
 			case Outgoing:
 				g.remove(m.ID)
 			}
+			if m.Role == Incoming && m.ID == g.Refill.Successor {
+				g.Refill = Refill{} // From here on, each majority has a member that a rebooted one asks.
+			}
 		}
 	})
 }
@@ -144,6 +153,10 @@ func (s *Situation) leaveJoint() Step {
 // owner, it steps aside when the group is joint. But the place of a voter that has left early is filled first.
 func (s *Situation) promote(learner Member, surplus []Member) Step {
 	voters := s.Group.voters()
+	// The promise about a refill ends with this step, so the replaced disk must then have no part in any majority.
+	if i := slices.IndexFunc(surplus, func(m Member) bool { return m.ID.Node() == learner.ID.Node() }); i >= 0 && learner.ID == s.Group.Refill.Successor {
+		surplus = surplus[i : i+1]
+	}
 	vacant := voters%2 == 0 && voters < len(s.Target().Nodes)
 	return s.change(func(g *Group) {
 		g.setRole(learner.ID, Incoming)
@@ -188,8 +201,9 @@ func (s *Situation) firstToGo(g *Group, surplus []Member) ReplicaID {
 // change returns the step to an edited copy of the group, unless the members
 // that are up could not then decide alone.
 func (s *Situation) change(edit func(*Group)) Step {
-	next := &Group{Members: slices.Clone(s.Group.Members), LastSerial: s.Group.LastSerial, Placement: s.Target()}
+	next := &Group{Members: slices.Clone(s.Group.Members), LastSerial: s.Group.LastSerial, Placement: s.Target(), Refill: s.Group.Refill}
 	edit(next)
+	next.Refill = s.refillFor(next)
 	if !next.HasMajority(func(m Member) bool { return s.Disk(m.ID.Node()) == m.Disk }) {
 		return Step{}
 	}

@@ -45,7 +45,13 @@ func newShard(t *rapid.T, replicas int) *shard {
 	}
 	s.CaughtUp = func(m membership.Member) bool { return s.up(m) && !s.lagging[m.ID.Node()] }
 	s.Zone = func(node cluster.NodeID) string { return string(rune('a' + (node-1)%3)) }
-	s.SomeNodeIsGone = func() bool { return s.someGone }
+	s.GoneNodes = func() []cluster.NodeID {
+		if s.someGone {
+			return []cluster.NodeID{6, 7}
+		}
+		return nil
+	}
+	s.HasLoggedGroup = s.CaughtUp
 
 	storage := raft.NewMemoryStorage()
 	founded := &pb.SnapshotMetadata{Index: new(uint64(1)), Term: new(uint64(1)), ConfState: group.ConfState()}
@@ -95,6 +101,7 @@ func (s *shard) check(t *rapid.T, next *membership.Group) {
 		case !known:
 			require.Greater(t, m.ID, s.highest, "no id is used twice")
 			require.Equal(t, membership.Learner, m.Role)
+			require.False(t, s.Group.Refill.Avoids(m.ID.Node()))
 			s.highest = m.ID
 		case m.Votes() && !was.Votes():
 			require.True(t, s.CaughtUp(m) && next.Joint(), "a vote is earned, and comes by way of a joint group")
@@ -119,6 +126,7 @@ func TestPlanIsSafeAndArrives(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		size, anyNode := rapid.SampledFrom([]int{3, 5}), rapid.SampledFrom(allNodes)
 		s := newShard(t, size.Draw(t, "replicas"))
+		s.AvoidsGoneNodes = rapid.Bool().Draw(t, "format 10")
 		// harm is undone if it takes the owner or the majority, without which nobody plans.
 		harm := func(t *rapid.T, do, undo func(cluster.NodeID)) {
 			node := anyNode.Draw(t, "node")
@@ -148,6 +156,13 @@ func TestPlanIsSafeAndArrives(t *testing.T) {
 		clear(s.down)
 		clear(s.lagging)
 		for steps := 0; !s.advance(t); steps++ {
+			// A refill's promise can't end without the disk of each other voter. The shard must then be placed on other nodes.
+			lost := func(m membership.Member) bool {
+				return m.Votes() && !s.up(m) && m.ID.Node() != s.Group.Refill.Successor.Node()
+			}
+			if steps == 25 && slices.ContainsFunc(s.Placement.Nodes, s.Group.Refill.Avoids) && slices.ContainsFunc(s.Group.Members, lost) {
+				s.Placement, steps = cluster.Placement{Nodes: allNodes[:len(s.Placement.Nodes)], Revision: s.Placement.Revision + 1}, 0
+			}
 			require.Less(t, steps, 50, "stuck at %+v, for %v", *s.Group, s.Placement)
 		}
 		var nodes []cluster.NodeID
@@ -156,6 +171,7 @@ func TestPlanIsSafeAndArrives(t *testing.T) {
 			nodes = append(nodes, m.ID.Node())
 		}
 		require.ElementsMatch(t, s.Placement.Nodes, nodes)
+		require.Empty(t, s.Group.Refill)
 
 		// A placement that called for no change is not recorded, so only those older than the last change are ignored.
 		if acted := s.Group.Placement; acted.Revision > 0 {

@@ -1,6 +1,8 @@
 package membership
 
 import (
+	"slices"
+
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/parcelwise/waybill/internal/base/codec"
@@ -50,6 +52,10 @@ func (g *Group) ChangeTo(next *Group) *pb.ConfChangeV2 {
 		if next.Removed(m.ID) {
 			add(pb.ConfChangeRemoveNode, m.ID)
 		}
+	}
+	if len(change.Changes) == 0 {
+		// Only Refill changes, so this names a voter that has its vote already.
+		add(pb.ConfChangeAddNode, next.Members[slices.IndexFunc(next.Members, Member.Votes)].ID)
 	}
 	if next.Joint() {
 		change.Transition = pb.ConfChangeTransitionJointExplicit.Enum()

@@ -20,6 +20,8 @@ type inquiry struct {
 	group   membership.Group
 	groupAt raftlog.EntryID
 	asking  bool
+	// logged is the last group in the replica's own log. It is set only while group has a promise about a refill.
+	logged *membership.Group
 }
 
 func (d *doubt) inquiry() inquiry {
@@ -29,7 +31,9 @@ func (d *doubt) inquiry() inquiry {
 			q.group, at = w.Group, w.Applied
 		}
 	}
-	q.groupAt = at
+	if q.groupAt = at; q.group.Refill.Successor != 0 {
+		q.logged = d.lastLogged()
+	}
 	return q
 }
 
@@ -75,8 +79,9 @@ func (q inquiry) verdict() verdict {
 	unheard := slices.Concat(absent, gone)
 	if len(gone) > 0 {
 		// Those that could have told of a move may not have.
+		promise := q.standingRefill()
 		for _, node := range q.mayKnowOfAMove() {
-			if q.needsWordOf(node) && !q.knowsNoLater(node) && !slices.Contains(absent, node) {
+			if !promise.Avoids(node) && q.needsWordOf(node) && !q.knowsNoLater(node) && !slices.Contains(absent, node) {
 				absent = append(absent, node)
 			}
 		}
@@ -149,8 +154,10 @@ func (q inquiry) unmet() (disks []cluster.DiskID) {
 }
 
 // missesVoter reports whether the replica would go on with neither the word of some voter, nor a statement in its place.
+// One that has no vote decides nothing before it has applied its promotion, and the ids of terms then show where it has been.
 func (q inquiry) missesVoter(v verdict) bool {
-	return slices.ContainsFunc(q.group.Members, func(m membership.Member) bool {
+	self, _ := q.group.Member(q.state.Replica)
+	return self.Votes() && slices.ContainsFunc(q.group.Members, func(m membership.Member) bool {
 		node := m.ID.Node()
 		_, stated := v.stated[node]
 		return m.Votes() && m.ID != q.state.Replica && (!q.spoke(m) || q.waived(node)) && (!stated || v.trusted)

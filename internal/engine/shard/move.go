@@ -91,12 +91,28 @@ func (m *move) plan() membership.Step {
 			node, _ := m.env.Map.Node(id)
 			return node.Zone
 		},
-		SomeNodeIsGone: func() bool {
-			return slices.ContainsFunc(m.env.Map.Nodes, func(n cluster.Node) bool { return n.Gone })
+		GoneNodes: func() (gone []cluster.NodeID) {
+			for _, n := range m.env.Map.Nodes {
+				if n.Gone {
+					gone = append(gone, n.ID)
+				}
+			}
+			return gone
 		},
-		Unstated: m.unstated(),
+		AvoidsGoneNodes: m.env.Map.Formats.Uses(cluster.Format10),
+		HasLoggedGroup:  m.hasLoggedGroup,
+		Unstated:        m.unstated(),
 	}
 	return situation.Plan()
+}
+
+// hasLoggedGroup goes by settledAt, which is past the last change.
+func (m *move) hasLoggedGroup(member membership.Member) bool {
+	logged := member.ID == m.state.Replica
+	m.raft.EachProgress(func(id membership.ReplicaID, progress tracker.Progress) {
+		logged = logged || id == member.ID && m.settledAt != 0 && progress.Match >= m.settledAt-1
+	})
+	return logged
 }
 
 func (m *move) tick() {

@@ -82,7 +82,7 @@ func TestSeedsThatJudgedADiskWrongly(t *testing.T) {
 	for _, seed := range []uint64{RealStoreSeeds + 990247, ForkSeeds + 21001354, ForkSeeds + 22004745, ForkSeeds + 23000719, ForkSeeds + 24000758} {
 		require.Nil(t, Run(seed, nil).Failure)
 	}
-	for _, seed := range []uint64{11012482, 22001483, 22007010} {
+	for _, seed := range []uint64{11012482, 22001483, 22007010, 31000728} {
 		require.Nil(t, Run(MinorityAway+seed, nil).Failure)
 	}
 	for _, seed := range []uint64{31000018, 31000118, 31000136, 31000214} {
