@@ -109,7 +109,7 @@ func (n *Node) giveUp(ctx context.Context, shards []uint32) error {
 	if err := n.store.GiveUp(shards); err != nil {
 		return err
 	}
-	n.config.Logger.Info("replacing the shards that lack events", "shards", slices.Sorted(slices.Values(shards)))
+	n.config.Logger.Info("replacing the shards that lack events", "shards", slices.Compact(slices.Sorted(slices.Values(shards))))
 	_, err := ask(ctx, n, func(c *core.Core) (none struct{}) {
 		for _, id := range shards {
 			// A snapshot may have replaced it meanwhile.

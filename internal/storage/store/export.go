@@ -15,6 +15,7 @@ import (
 // Its segments are merged on the way, which leaves their garbage behind.
 type snapshot struct {
 	reading
+	shard uint32
 	// buffered is a copy of the writes that follow the view. Holding on to them
 	// where they are would hold all other shards' too.
 	buffered []byte
@@ -25,16 +26,8 @@ type snapshot struct {
 	fill Filler
 }
 
-// Export implements state.Store. To refuse a shard that is known to have holes does not make the store fail.
-func (s *Store) Export(shard uint32) state.Snapshot {
-	pinned := s.exportIf(tenancy.isReadable, shard)
-	if pinned.err == nil && pinned.hasHoles {
-		if pinned.err = fmt.Errorf("this copy of shard %d lacks events, and will be replaced", shard); s.onHoles != nil {
-			s.onHoles(shard, true)
-		}
-	}
-	return pinned
-}
+// Export implements state.Store.
+func (s *Store) Export(shard uint32) state.Snapshot { return s.exportIf(tenancy.isReadable, shard) }
 
 // ExportRemains is Export, but also takes a shard that is known to have holes. It leaves out the events that fill does not give.
 func (s *Store) ExportRemains(shard uint32, fill Filler) state.Snapshot {
@@ -47,7 +40,7 @@ func (s *Store) exportIf(usable func(tenancy) bool, shard uint32) *snapshot {
 	r, err := s.pinIf(usable, shard, func(v *view, slot slot) []*segment {
 		return slices.Concat(v.ofSlot(slot), v.recordsOf(slot, 0), v.files.within(slotSpan(slot)))
 	})
-	pinned := &snapshot{reading: r, err: err}
+	pinned := &snapshot{reading: r, shard: shard, err: err}
 	for _, b := range slices.Backward(r.backlogs) {
 		pinned.buffered = b.gather(pinned.buffered)
 	}
@@ -63,10 +56,16 @@ func (s *snapshot) records() []*segment {
 	return those(s.segments, func(in *segment) bool { return in.level == recordsLevel && in.highest >= s.keptFrom })
 }
 
-// WriteTo implements state.Snapshot.
+// WriteTo implements state.Snapshot. To refuse a shard that is known to have holes does not make the store fail.
 func (s *snapshot) WriteTo(w io.Writer) (int64, error) {
 	if s.err != nil {
 		return 0, s.err
+	}
+	if s.hasHoles && s.fill == nil {
+		if s.store.onHoles != nil {
+			s.store.onHoles(s.shard, true)
+		}
+		return 0, fmt.Errorf("this copy of shard %d lacks events, and will be replaced", s.shard)
 	}
 	out := newFrameWriter(w, s.store.sizes.frame)
 	for _, write := range []func(*frameWriter) error{s.writeRecords, s.writeRows, s.writeBuffered} {

@@ -80,6 +80,8 @@ func TestAShardWithHolesCanStayInUseUntilItIsGivenUp(t *testing.T) {
 	page, err := d.Events(0, d.keys[3], "history", 3, 4)
 	require.NoError(t, err)
 	require.Len(t, page, 2)
+	heads := d.Export(0)
+	require.NoError(t, errors.Join(d.Scan(heads, "", func(_, _ []byte) error { return nil }), heads.Close()))
 	_, err = export(d, 1)
 	require.ErrorContains(t, err, "lacks events")
 	require.Equal(t, map[uint32]bool{0: false, 1: true}, told)

@@ -44,7 +44,7 @@ type Config struct {
 	// on. From then on its methods return that error.
 	OnFailure func(error)
 	// OnHoles, if set, is told of each shard in which the scrub finds holes. The store then does not fail, and the shard stays
-	// in use until GiveUp. It is told again, with needed set, when that shard can't be exported. It must not wait.
+	// in use until GiveUp. It is told again, with needed set, when a copy of that shard is refused. It must not wait.
 	OnHoles func(shard uint32, needed bool)
 	// Late, if set, reports whether calls are waiting for processors just now. Merges then rest, as far as they have time to.
 	Late func() bool
