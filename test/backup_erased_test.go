@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"net/http"
 	"testing"
 	"time"
 
@@ -48,6 +49,22 @@ func TestABackupJustAfterAnErasureLacksTheRecord(t *testing.T) {
 		images := latestImages(t, dir)
 		require.Equal(t, round == 0, bytes.Contains(images, []byte(key)))
 		require.Equal(t, round == 0, bytes.Contains(images, []byte(text)))
+	}
+}
+
+func TestABackupJustAfterAnErasureLacksTheFollowUpThatBroughtTheEvent(t *testing.T) {
+	c, key := start(t, devcluster.Config{Nodes: 1, Shards: 2}), rand.Text()
+	n1 := c.Node("n1")
+	// The first delivery is swept at once, and the second only five seconds after that.
+	for range 2 {
+		text, dir := rand.Text(), t.TempDir()
+		w := write{Client: "scanner", Seq: c.now(n1), Key: parcel, Ops: []op{event("out")}, Then: []followUp{{Key: key, Ops: []op{event(text)}}}}
+		require.Equal(t, "APPLIED", c.write(n1, w).Outcome)
+		require.Eventually(t, func() bool { return try(n1, "/v1/record?key="+key, nil).Status == http.StatusOK }, patience, 10*time.Millisecond)
+		_, err := c.library("hub").Write(t.Context(), key, client.Delete("history"))
+		require.NoError(t, err)
+		begin(t, nil, "backup", "--to", dir, c.addr()).succeeds()
+		require.False(t, bytes.Contains(latestImages(t, dir), []byte(text)))
 	}
 }
 

@@ -1,6 +1,8 @@
 package test
 
 import (
+	"crypto/rand"
+	"os"
 	"path/filepath"
 	"testing"
 	"time"
@@ -69,4 +71,22 @@ func TestTheBackupOfARehearsalDoesNotReplaceTheLiveCluster(t *testing.T) {
 
 	begin(t, replacing, "restore", "--from", archive, next.addr()).fails("the old cluster still runs")
 	begin(t, replacing, "restore", "--from", archive, "--cluster", id, next.addr()).fails("the old cluster still runs")
+}
+
+func TestAReplacedClusterIsClosedThoughItsCatalogIsDown(t *testing.T) {
+	effort.SkipUnlessThorough(t)
+	old, archive := start(t, devcluster.Config{Shards: 1, Window: shortWindow}), t.TempDir()
+	n1 := old.Node("n1")
+	old.collect(n1, parcel)
+	id := old.whereabouts().Cluster
+	following := begin(t, nil, "backup", "--follow", "--to", archive, "--interval=100ms", old.addr())
+	awaitCut(t, nil, archive, time.Now().Add(clocksDiffer))
+	begin(t, nil, "catalog", "suspend", "25s", old.addr()).succeeds()
+	folder := filepath.Join(archive, id, "follow", "replaced-by")
+	require.NoError(t, os.MkdirAll(folder, 0o700))
+	require.NoError(t, os.WriteFile(filepath.Join(folder, rand.Text()), nil, 0o600))
+	require.Eventually(t, func() bool { return try(n1, "/v1/record?key="+parcel, nil).Outcome == "UNKNOWN" }, patience, 50*time.Millisecond)
+	require.Contains(t, readiness(n1), "a restore has replaced this cluster")
+	following.says("it is now retired")
+	following.kill()
 }

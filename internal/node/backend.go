@@ -75,6 +75,7 @@ func (n *Node) Turn() (last time.Time, lap time.Duration) {
 func (n *Node) Prompt() bool { return n.pacer.Pacing().Round == 0 }
 
 var (
+	errHeld   = errors.New("a restore has replaced this cluster, whose backup retires it once its catalog works")
 	errHalted = errors.New("this node has halted, as another has a map with a recovery or a restore that it had no part in")
 	errStuck  = errors.New("this node is stuck, and takes no part")
 )

@@ -137,7 +137,9 @@ func (n *Node) publishStatus() {
 		is.ready = errChecking
 	} else if is.ready == cluster.ErrRetired && !n.catalog.Map().Retired {
 		// The core can't tell the two apart, but a restore takes that for proof that this node will serve no more.
-		is.ready = errHalted
+		if is.ready = errHalted; n.catalog.Held() {
+			is.ready = errHeld
+		}
 	}
 	if now := n.core.Now(); now.Told() != 0 {
 		mono := uint64(now.Mono.Microseconds())
@@ -169,7 +171,7 @@ func (n *Node) logChanges(was, is status) {
 // layout returns the map for the core. A node that disputes another's acts as a retired one: it serves nobody, and makes up no majority.
 func (n *Node) layout() *cluster.Map {
 	// In this order, a dispute that a new map ends can't open the old one.
-	halted := n.Halted()
+	halted := n.Halted() || n.catalog.Held()
 	layout := n.catalog.Map()
 	if halted {
 		closed := *layout

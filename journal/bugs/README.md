@@ -129,6 +129,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [archived-backup-bars-new-ones](archived-backup-bars-new-ones.md)
 - [backdated-ids-starve](backdated-ids-starve.md)
 - [backup-after-erasure-has-the-events](backup-after-erasure-has-the-events.md)
+- [backup-has-an-erased-follow-up](backup-has-an-erased-follow-up.md)
 - [backup-pass-never-ends](backup-pass-never-ends.md)
 - [backup-stops-behind-a-cut-off-node](backup-stops-behind-a-cut-off-node.md)
 - [backup-waits-for-a-silent-zone](backup-waits-for-a-silent-zone.md)
@@ -489,6 +490,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [note-taken-for-a-stream](note-taken-for-a-stream.md)
 - [offline-is-trouble](offline-is-trouble.md)
 - [old-catalog-member-votes](old-catalog-member-votes.md)
+- [old-cluster-without-a-catalog-is-not-retired](old-cluster-without-a-catalog-is-not-retired.md)
 - [old-command-ends-the-next-replacement](old-command-ends-the-next-replacement.md)
 - [old-directory-passes-for-proven](old-directory-passes-for-proven.md)
 - [old-disk-applies-replaced-entries](old-disk-applies-replaced-entries.md)

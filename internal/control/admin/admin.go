@@ -81,6 +81,7 @@ func Handler(c *catalog.Catalog, certificates *revocation.Certificates) http.Han
 	route("POST", "backup/saved", h.saved)
 	route("POST", "backup/undone", h.undone)
 	route("POST", "retire", h.retire)
+	route("POST", "retire/node", h.retireNode)
 	route("GET", "uptake", h.uptake)
 	route("POST", "restore/check", h.restoreStep(h.checkRestore))
 	route("POST", "restore/replicas", h.restoreStep(h.raiseReplicas))

@@ -42,6 +42,19 @@ func (h *handler) retire(r *http.Request) (any, error) {
 	})
 }
 
+// retireNode closes only this node, and needs no catalog.
+func (h *handler) retireNode(r *http.Request) (any, error) {
+	var req RetireRequest
+	if err := decode(r, &req); err != nil {
+		return nil, err
+	}
+	if id := h.catalog.State().ID; req.Cluster != id {
+		return nil, refuse(http.StatusConflict, "this is cluster %s, and not %s", id, req.Cluster)
+	}
+	h.catalog.Hold()
+	return struct{}{}, nil
+}
+
 func (h *handler) uptake(r *http.Request) (any, error) {
 	state, seen, err := h.lookSince(r)
 	if err != nil {

@@ -134,8 +134,14 @@ func (t *taker) keepHeedingRestores(ctx context.Context) error {
 // retireFor then deletes the restore's word, so that an operator can open the cluster again.
 func (t *taker) retireFor(ctx context.Context, by string) error {
 	id := t.series.Cluster
-	if err := t.cluster.call(ctx, "retire", admin.RetireRequest{Cluster: id, Retired: true}, new(admin.Edited)); err != nil {
-		return fmt.Errorf("retiring this cluster, which a restore has replaced by %s: %w", by, err)
+	request := admin.RetireRequest{Cluster: id, Retired: true}
+	// The shards serve without a catalog, so the nodes are closed first.
+	if !t.cluster.view().Retired {
+		t.tellNodes(ctx, "retire/node", request)
+	}
+	if err := t.cluster.call(ctx, "retire", request, new(admin.Edited)); err != nil {
+		t.Say(fmt.Sprintf("a restore has replaced this cluster by %s. The nodes that answer are closed, but it can't be retired yet: %v", by, err))
+		return err
 	}
 	t.Say(fmt.Sprintf("a restore has replaced this cluster by %s, so it is now retired. If that one has had no clients, `waybill retire %s --undo` opens this one again", by, id))
 	return t.series.ForgetReplaced(ctx, by)

@@ -71,11 +71,16 @@ func (t *taker) warnNodes(ctx context.Context, undone archive.Cut) {
 	if undone.Time != 0 {
 		warning.Cut = archive.Describe(undone.Time)
 	}
+	t.tellNodes(ctx, "backup/undone", warning)
+}
+
+// tellNodes needs no catalog.
+func (t *taker) tellNodes(ctx context.Context, path string, request any) {
 	var calls errgroup.Group
 	calls.SetLimit(32)
 	for addr := range maps.Values(t.cluster.view().Addrs) {
 		calls.Go(func() error {
-			return t.cluster.callNode(ctx, t.cluster.scheme+addr, "POST", "backup/undone", timeout.Longest, warning, new(struct{}))
+			return t.cluster.callNode(ctx, t.cluster.scheme+addr, "POST", path, timeout.Longest, request, new(struct{}))
 		})
 	}
 	_ = calls.Wait() // A node that has missed it is told the next time.

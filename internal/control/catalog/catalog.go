@@ -61,6 +61,8 @@ type Catalog struct {
 	cancel  context.CancelFunc
 	workers sync.WaitGroup
 
+	// heldAt is the revision of the map at which Hold was last called.
+	heldAt atomic.Uint64
 	// absences is set by TellAbsences.
 	absences atomic.Pointer[func() Absences]
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/storage/state"
 )
 
@@ -34,11 +35,29 @@ type storeJobs struct {
 
 	// savedAt is when the last checkpoint that has ended began. SavedWithin wants one that begins at wantedAt or later.
 	savedAt, wantedAt time.Duration
+	// At sweptAt, the owners had blanked the follow-ups that were acknowledged before sweptFor.
+	sweptFor, sweptAt time.Duration
 }
 
-// SavedWithin reports whether the store's files have all that was applied a span ago. If not, a checkpoint begins soon.
+// sweepWait is longer than an owner that can sweep at all leaves an acknowledged follow-up in its slot.
+const sweepWait = 7 * time.Second
+
+// SavedWithin reports whether the store's files have all that was applied a span ago, and no follow-up that had been delivered by then.
+// If not, a sweep or a checkpoint begins soon.
 func (c *Core) SavedWithin(span time.Duration) bool {
 	jobs, since := &c.storeJobs, max(c.now.Mono-span, 1)
+	// The spans of one backup's requests differ by their ways, and they all share one sweep and one checkpoint.
+	if since > jobs.sweptFor {
+		swept := true
+		for _, s := range c.slots {
+			swept = (s.replica == nil || s.replica.SweptSince(since)) && swept
+		}
+		if !swept && span < sweepWait {
+			return false
+		}
+		jobs.sweptFor, jobs.sweptAt = min(since+timeout.Tick, c.now.Mono), c.now.Mono
+	}
+	since = jobs.sweptAt
 	if jobs.savedAt >= since || !jobs.running && c.config.Store.Buffered() == 0 {
 		return true
 	}

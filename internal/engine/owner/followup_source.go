@@ -23,6 +23,9 @@ type source struct {
 	// queue is nil until the slots have been read.
 	queue   *followup.Queue
 	sweepAt time.Duration
+	// sweptAt is when a sweep last left no spent slot, and sweptBy the number of the entry that has the last sweep.
+	sweptAt time.Duration
+	sweptBy uint64
 	// reconciling has the tasks that wait for targets to agree.
 	reconciling []*task
 	// awaiting has the questions of parts_trails.go.
@@ -241,8 +244,22 @@ func (s *source) tick() {
 			o.logBlank(followup.SlotKey(slot))
 		}
 		o.logFollowUpState()
+		s.sweptBy = o.open().number
 	})
 	if s.queue.Spent() == 0 {
-		s.sweepAt = o.env.Now.Mono + sweepSlotsPeriod
+		s.sweptAt, s.sweepAt = o.env.Now.Mono, o.env.Now.Mono+sweepSlotsPeriod
 	}
+}
+
+// SweptSince reports whether the applied slots have no follow-up that was acknowledged before a moment. If not, the next tick sweeps them.
+func (o *Owner) SweptSince(moment time.Duration) bool {
+	if o.followUps == nil || !o.followUps.known() {
+		return true
+	}
+	s := &o.followUps.source
+	if s.queue.Spent() > 0 && s.sweptAt < moment {
+		s.sweepAt = 0
+		return false
+	}
+	return o.pending.applied >= s.sweptBy
 }

@@ -1,6 +1,10 @@
 package shard
 
-import "github.com/parcelwise/waybill/internal/engine/raftlog"
+import (
+	"time"
+
+	"github.com/parcelwise/waybill/internal/engine/raftlog"
+)
 
 // A Barrier is the end of an owner's log at some moment. Once a later entry of the same term has
 // committed, no other owner can have acknowledged a write before that moment. So applied state holds all that were.
@@ -18,6 +22,11 @@ func (r *Replica) RaiseBarrier() (Barrier, bool) {
 // Passed reports whether the applied entries go beyond a barrier.
 func (r *Replica) Passed(b Barrier) bool {
 	return r.state.Applied.Term == b.last.Term && r.state.Applied.Index > b.last.Index
+}
+
+// SweptSince is the owner's, and true for any other replica.
+func (r *Replica) SweptSince(moment time.Duration) bool {
+	return !r.Owns() || r.leader.ownership.owner.SweptSince(moment)
 }
 
 // OwnedAfter returns a shard time. All entries with a later one are the present owner's.
