@@ -229,6 +229,12 @@ func (c *checker) gather(i id, x *X) {
 	}
 	if o := x.Resp.GetAnswer().GetOutcome(); (o == api.Outcome_APPLIED || o == api.Outcome_NOT_APPLIED) && x.T1 < w.acked {
 		w.truth, w.acked = x, x.T1
+	} else if original := x.Resp.GetAnswer().GetOriginal(); original != nil && x.Req.GetWrite() != nil && x.T1 < w.acked {
+		// With a short keep-outcomes, this may be the only answer that has the results.
+		told := *x
+		told.Resp = answered(original.CloneVT())
+		told.Resp.Now, told.Resp.GetAnswer().Now = x.Resp.Now, x.Resp.GetAnswer().Now
+		w.truth, w.acked = &told, x.T1
 	}
 }
 

@@ -103,7 +103,7 @@ func newOps(key string) []*api.Op {
 		case p < 60:
 			add(client.AddWithin("c", rand.Int64N(9)-4, 0, 10))
 		case p < 70:
-			add(client.Move("s", state(), state()))
+			add(safeMove("s", state(), state()))
 		case p < 76:
 			add(client.Set("s", state()))
 		case p < 82:
@@ -752,4 +752,12 @@ func finish() {
 			rec.add(x)
 		}
 	}
+}
+
+// safeMove leaves out the move from "" to "" across an upgrade, as 1.4.0 creates the field.
+func safeMove(field, from, to string) client.Op {
+	if opt.old != "" && from == "" && to == "" {
+		to = "a"
+	}
+	return client.Move(field, from, to)
 }

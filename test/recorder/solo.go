@@ -70,7 +70,7 @@ func soloOps(width, most int) (ops []*api.Op) {
 		case kind == 1 && chance(90):
 			ops = append(ops, client.Set(field, text(128)))
 		case kind == 1:
-			ops = append(ops, client.Move(field, oneOf("", "", "a"), text(128)))
+			ops = append(ops, safeMove(field, oneOf("", "", "a"), text(128)))
 		case chance(15):
 			ops = append(ops, client.Trim(field, oneOf(0, 1, 2, rand.Uint64N(8), rand.Uint64N(60), math.MaxUint64)))
 		default:
