@@ -89,14 +89,15 @@ Two earlier runs, in which writes were not yet told when to come back, fell from
 Plain writes can't be told apart. Writes with a part may have lost up to a quarter, though the spread is as large. Each now logs [a note of its id](bugs/part-id-looks-unapplied.md), and its home encodes the request once.
 The 50,000 a second on 12 cores were not measured again.
 
-## What is left
+## The seeds that failed the check of progress
 
-**The check of progress failed in 5 of the last 1,200 fresh seeds.** Its bounds were not changed. Run one with `-run MakeProgress -progress-seed N`.
+It failed in 5 of 1,200 fresh seeds. Its bounds were not changed. Run one with `-run MakeProgress -progress-seed N`.
 
-| Seeds | What happened |
+| Seeds | Cause |
 |---|---|
-| 99000494, 99000955 | The oldest write was decided, but its parts were not yet done after about 11 and 14 commits. The cause is not known. |
-| 99000851 | A write waited 1.2 s for a lock on quick disks, and was resting when it became the oldest. Why that lock lasted is not known. |
-| 99000830, 99000987 | A slow node sent the client away, which then rested for a second. The check does not allow for that, so it seems to be wrong here. |
+| 99000851 | A bug: [two homes gave one name to their locks](bugs/two-homes-give-one-name.md). |
+| 99000494, 99000955 | The check was wrong. Twelve writes had the same seq, and it took the first that was made for the oldest. It now ranks them as the rules do. |
+| 99000830, 99000987 | The check was wrong. A slow node sent the client away, which then rested for a second. It now tries another node at once, as the manual says. |
 
-**In format 10, [a trail can outlast its follow-up](bugs/delivered-follow-up-blocks-a-record.md).** That should be mended before the format is frozen.
+An independent reader of format 10 saw that the slots of trails shrank only when all were blank at once. On a busy shard, each new owner would then have read as many as the longest outage had needed.
+They now shrink from the end once most are blank.

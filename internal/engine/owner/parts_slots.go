@@ -1,8 +1,11 @@
 package owner
 
 import (
-	"slices"
+	"container/heap"
+	"sort"
+	"time"
 
+	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/engine/followup"
 	"github.com/parcelwise/waybill/internal/engine/lock"
 	"github.com/parcelwise/waybill/internal/storage/state"
@@ -11,15 +14,27 @@ import (
 // slots are the places of one kind of private record. Each below count is in use or blank.
 type slots struct {
 	count int
-	blank []int
+	blank lowestFirst
+	// trimAt is the earliest time for looking for blank ones at the end again.
+	trimAt time.Duration
+}
+
+// lowestFirst is a heap, so that the high slots empty after a burst.
+type lowestFirst struct{ sort.IntSlice }
+
+func (h *lowestFirst) Push(slot any) { h.IntSlice = append(h.IntSlice, slot.(int)) }
+
+func (h *lowestFirst) Pop() (slot any) {
+	slot, h.IntSlice = h.IntSlice[h.Len()-1], h.IntSlice[:h.Len()-1]
+	return slot
 }
 
 // slotsOf takes what a new owner has found.
 func slotsOf[T any](found []*T) slots {
 	s := slots{count: len(found)}
-	for slot, content := range slices.Backward(found) {
+	for slot, content := range found {
 		if content == nil {
-			s.blank = append(s.blank, slot)
+			heap.Push(&s.blank, slot)
 		}
 	}
 	return s
@@ -35,9 +50,8 @@ func readSlots[T any](store state.Reader, shard uint32, count int, keyOf func(in
 
 // takeSlot returns one that the caller must fill in the open entry.
 func (p *parts) takeSlot(s *slots) (slot int) {
-	if last := len(s.blank) - 1; last >= 0 {
-		slot, s.blank = s.blank[last], s.blank[:last]
-		return slot
+	if s.blank.Len() > 0 {
+		return heap.Pop(&s.blank).(int)
 	}
 	s.count, p.announced = s.count+1, false
 	p.announce()
@@ -47,10 +61,22 @@ func (p *parts) takeSlot(s *slots) (slot int) {
 // freeSlot blanks one in the open entry. After a long outage there may be many, which later owners need not read.
 func (p *parts) freeSlot(s *slots, slot int, key followup.Key) {
 	p.home.owner.logBlank(key)
-	if s.blank = append(s.blank, slot); len(s.blank) == s.count && s.count > slotsAtOnce {
-		*s, p.announced = slots{}, false
+	if heap.Push(&s.blank, slot); s.trim(p.home.owner.env.Now.Mono) {
+		p.announced = false
 		p.announce()
 	}
+}
+
+// trim drops the blank slots at the end, if there are many and most are blank.
+func (s *slots) trim(now time.Duration) (trimmed bool) {
+	if s.count <= slotsAtOnce || s.blank.Len() < s.count && (2*s.blank.Len() < s.count || now < s.trimAt) {
+		return false
+	}
+	s.trimAt = now + timeout.Tick
+	for s.blank.Sort(); s.blank.Len() > 0 && s.blank.IntSlice[s.blank.Len()-1] == s.count-1; s.blank.Pop() {
+		s.count, trimmed = s.count-1, true
+	}
+	return trimmed
 }
 
 // announce logs the numbers of slots, unless the log has them. That record makes a new owner read the locks and the ends.
