@@ -113,12 +113,15 @@ func TestAvoidedNodeGetsNoMoveThatARebootCouldMiss(t *testing.T) {
 					swapped.start()
 					s.untilAcknowledged(victim, away)
 				}
-				away.stop(powerCut)
+				away.stop(killed) // It will be in no doubt, so only its word can hold the other back.
 				swapped.start()
 				holder.start()
 				s.listAsGone(holder, false)
 				s.place(0, victim.id, away.id, holder.id)
-				s.runFor(30 * time.Second)
+				deadline := s.now + 30*time.Second
+				s.runUntil(func() bool {
+					return s.now > deadline || swapped.process != nil && swapped.process.core.Replica(0) == nil
+				})
 				if moved := slices.Contains(s.ledgers[0].group().Nodes(), holder.id); !moved {
 					s.False(logsTheEnd)
 					s.insist(s.keys[0])
@@ -128,14 +131,18 @@ func TestAvoidedNodeGetsNoMoveThatARebootCouldMiss(t *testing.T) {
 				}
 
 				wr := s.apply(victim)
-				s.cutPower()
+				for _, m := range []*machine{victim, swapped, holder} {
+					m.stop(powerCut)
+				}
 				s.runFor(time.Second)
-				s.putBack(victim)
 				swap()
 				mend := s.putBackMap(stale, victim, away, swapped)
-				for _, m := range []*machine{victim, away, swapped} {
-					m.start()
-				}
+				away.start()
+				swapped.start()
+				s.runFor(time.Second)
+				s.forgetMarks(victim)
+				s.putBack(victim)
+				victim.start()
 				s.staysOwnerless()
 				mend()
 				s.waitsForHolder(wr, holder)

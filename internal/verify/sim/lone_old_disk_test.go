@@ -87,7 +87,7 @@ func TestOldDiskWaitsForTheFellowsOfItsWitness(t *testing.T) {
 
 func init() {
 	plantedBugs = append(plantedBugs, plantedBug{
-		name: "fork-excused-beside-a-missed-voter", breaks: SameEntries, script: "TestCopyOfAnAbsentVoterShowsNoDiskToBeBehind",
+		name: "fork-excused-beside-a-missed-voter", breaks: SameEntries, script: "TestCopyOfAnAbsentVoterShowsNoDiskToBeBehind", maskedByPast: true,
 		file: "engine/shard/inquiry.go",
 		old:  "return m.Votes() && m.ID != q.state.Replica && (!q.spoke(m) || q.waived(node))", new: "return false && m.Votes()",
 	}, plantedBug{
@@ -107,10 +107,17 @@ func TestCopyOfAnAbsentVoterShowsNoDiskToBeBehind(t *testing.T) {
 	for name, copied := range map[string][]int{"all ran": {1, 2, 3, 4, 5}, "one was done without": {1, 3, 4, 5}} {
 		t.Run(name, func(t *testing.T) {
 			tellForkOn(t, keepersShape(5), before, rehearseOn(copied...), func(s script, copied *world) {
-				n1, _, n3 := s.cast()
+				n1, n2, n3 := s.cast()
 				n1.start()
 				s.awaitOwner()
 				wr := s.serve()
+				// No other node that fails its marks may reach n3, or that alone would keep it from saying anything.
+				for _, m := range s.others() {
+					m.stop(killed)
+				}
+				if !copied.machine(n2.id).absent {
+					s.sever(n2, n3)
+				}
 				s.bringBack(n3, copied, true)
 				n3.start()
 				for range 100 {
@@ -119,8 +126,11 @@ func TestCopyOfAnAbsentVoterShowsNoDiskToBeBehind(t *testing.T) {
 					}
 				}
 				s.Equal(n3.id, n1.accuser())
-				s.replays(n1, wr)
+				s.heal()
 				s.giveUp(n3)
+				s.startAll()
+				s.rest()
+				s.replays(n1, wr)
 			})
 		})
 	}
