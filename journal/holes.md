@@ -115,3 +115,6 @@ In another run 1.4.0 itself harmed 12 of 16 shards on one node and 10 on another
 
 A lone node had 188 MB on a tmpfs, and a third of its queues were trimmed. Another program then kept the disk at 5 MB free, or at none, for over two minutes.
 No event was lost. With 5 MB no file's copy fitted, so the sweeps were broken off and tried again, at about 4 MB of writes a second, and the trimmed events stayed until there was room.
+
+A second run had 125 MB on ext4, and deleted or trimmed half of the queues just before the disk was filled to its last block. The disk was then kept at 0, 5 and 12 MB free for 31 s each, with a kill of the node in each spell.
+The node came back each time, and put off 40 merges. With 12 MB free its sweeps went on. All 9,500 kept events were read back, no scrub found a hole, and the store ended at 84 MB.

@@ -23,5 +23,8 @@ An idle node without a seat had a ballast of 2 MiB, in a cluster of 64 shards. E
 
 **Why it is not in.** It harms the commoner case, a disk that is filled once. The map, the note of a rival map and the revoked tokens don't draw on the ballast. They live on what a step leaves over, which the patch takes away.
 A node that restarts has forgotten what it could not save, and that is worse than a full node that stops voting. Those files would first have to draw on the ballast too, which was not built.
+That would not be enough either. The catalog's member is another process, which can't draw on the ballast, and it saves its mark after each edit. With the patch, a disk that was filled once would leave it nothing.
+
+**Cost.** None, as nothing was changed.
 
 **Test.** `test/known/idle-node-feeds-its-ballast-to-a-writer` is expected to fail.

@@ -24,6 +24,9 @@ Meanwhile the node is ready, and `may-stop` lets the next one restart. But `stat
 
 **Cost.** Holes stay until the shard's last member is upgraded, even where an old node has a sound copy. If most copies of a shard are harmed, it then stops until one more is mended. A harmed node asks its old fellows for their reports twice a second.
 A read that meets a hole meanwhile restarts that node's engine, once for each shard. A checkpoint looks up each of its shards once more.
+The store's marking does not count a harmed shard's events as live, so their files are swept more often until it is mended. To count them was tried, and let the missing events hide as many erased ones.
+
+**What is left.** A harmed owner that serves on still tells a former member that it was removed, as 1.4.0 does, and that one then deletes its copy. That copy may have been the last sound one.
 
 **Tests.** On real nodes, `TestAnUpgradeSetsNoHarmedNodeAside`, in which each node has the only sound copy of some shard, `TestAHarmedOwnerThatMustSendACopyIsMendedAtOnce`, `TestALoneReplicaWithHolesStopsAndIsRecovered`
 and `TestNoLossIsOfferedWithoutNamingDataThatWasSetAside`. `TestAShardWithHolesCanStayInUseUntilItIsGivenUp` in `store`.

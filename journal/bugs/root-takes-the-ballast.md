@@ -16,4 +16,6 @@ On a full disk it renames one, where it would make a file. Each new file of the 
 What the node deletes or replaces still goes to root's reserve, and no file can outgrow its blocks. The log, the store and the long log would all have to reuse their files, while erasure counts on their deletion.
 `tune2fs -m 0` leaves no such reserve.
 
+**Cost.** None, as nothing was changed.
+
 **Test.** `test/known/root-takes-the-ballast` is expected to fail.

@@ -23,5 +23,9 @@ So a cut is called saved only if this run, or a worker beside it, has written or
 **What can't be fixed.** Take two destinations that hold the same bytes when an object is read, and let one of them flip a bit of it a moment later. Both give the same answer to every request until the object is read again.
 To read everything before each cut would only shorten that time. A continuous backup finds such damage at its next reading, and `waybill backup verify` at once.
 
+**Not built.** Parity objects would let a restore do without any one bad object, and a metric could give the age of the oldest reading. The first is a new kind of object in every backup, and the second only warns. Neither finds the damage sooner.
+
+**Cost.** A restarted backup reads all that it inherits before it calls a cut saved.
+
 **Tests.** `TestAListShowsWhatIsCutShort` and `TestNoCutIsCommittedOntoWhatIsCutShort` in `control/backup/archive`, and `TestNoCutIsCalledSavedWhileReadingBackFails` and `TestAContinuousBackupGoesOnOnlyFromImagesThatAreWhole` in `control/backup`.
 `test/known/saved-onto-what-is-cut-short` shows what is left, and is expected to fail.

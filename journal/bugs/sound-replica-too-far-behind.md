@@ -24,3 +24,4 @@ That was not built. To take the rows from the old copy instead would mix two mom
 
 **Test.** `TestAReplicaBeyondTheLongLogFillsTheHolesOfTheOthers` and `TestHolesAreNotFilledFromAnEarlierHistoryOfTheirName` on real nodes. They delete the long logs, in place of waiting for them to move on.
 `TestCopiesWithBadBlocksInEventFilesMendEachOther` has bad blocks, and so do `TestABadBlockInAnEventFileCostsOnlyItsEvents` and `TestNoRunsAreMergedOverABadBlockOfAShardWithRemains` in `store`.
+`test/known/sound-replica-too-far-behind` shows what is left, and is expected to fail.
