@@ -5,6 +5,8 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -116,6 +118,16 @@ func TestAFormerMemberFillsTheHolesOfThePresentOnes(t *testing.T) {
 	require.NoError(t, os.RemoveAll(filepath.Join(newest.Dir, "data")))
 	q.makeHoles(q.Node("n1"), 0)
 	q.makeHoles(q.Node("n2"), 0)
-	q.restartAll()
+	// They serve for some seconds, as the silent member may be old. The former one must not be told to delete its copy meanwhile.
+	for _, node := range q.Nodes()[:3] {
+		require.NoError(t, node.Restart())
+	}
+	q.await("the missing events", func() bool {
+		return slices.ContainsFunc(q.Nodes()[:2], func(node *devcluster.Node) bool {
+			log, _ := os.ReadFile(node.Log) // A log that can't be read has no such line.
+			return strings.Contains(string(log), "got a shard's missing events")
+		})
+	})
+	require.NoError(t, newest.Restart())
 	q.requireEveryReplicaWhole()
 }

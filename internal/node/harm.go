@@ -15,7 +15,8 @@ import (
 
 // A node of 1.4.0 that is asked for a copy of a shard, and meets a hole in its own, sets all its data aside. Nothing shows beforehand
 // whether it has one. So a replica in which the scrub has found holes serves on, as it did under 1.4.0, while any member runs that version.
-// It is given up sooner only if a read meets a hole, or somebody needs a copy of it. See journal/bugs/mending-sets-old-nodes-aside.md.
+// It is given up sooner only if a read meets a hole, somebody needs a copy of it, or a former member is back.
+// See journal/bugs/mending-sets-old-nodes-aside.md.
 
 // harm is what the store has said of its holes.
 type harm struct {
@@ -51,6 +52,18 @@ func (h *harm) takeNeeded() (needed []uint32) {
 
 // checked reports whether the store has been searched, and what was found there has been acted on.
 func (n *Node) checked() bool { return n.store.Checked() && !n.harm.unweighed.Load() }
+
+// mayDismiss lets a former member delete its copy only once this node's is known to be whole. If that is harmed, it is mended first.
+func (n *Node) mayDismiss(shard uint32) bool {
+	if !n.store.Checked() {
+		return false
+	}
+	whole := n.store.IsWhole(shard)
+	if !whole {
+		n.harm.note(shard, true)
+	}
+	return whole
+}
 
 // giveUpHarmed has the replicas with holes mended, each as soon as that is safe for its fellows.
 func (n *Node) giveUpHarmed(ctx context.Context) {

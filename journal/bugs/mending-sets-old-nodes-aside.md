@@ -9,7 +9,7 @@
 **Cause.** Version 1.4.0 distrusts its whole store at the first hole, and nothing shows beforehand whether its copy has one.
 
 **Fix.** A replica in which the scrub finds holes serves on while any other member runs 1.4.0, just as it did under that version (`node/harm.go`). Once the last member is upgraded, it is given up and mended, with no restart.
-It is given up sooner in two cases, in which 1.4.0 would have set a whole store aside: a read meets one of its holes, or somebody needs a copy of it. So no refill waits for the end of the upgrade.
+It is given up sooner in two cases, in which 1.4.0 would have set a whole store aside: a read meets one of its holes, or somebody needs a copy of it. So no refill waits for the end of the upgrade. It is also given up if a former member comes back, [whose copy it must not dismiss](recovery-passes-over-a-sound-copy.md).
 
 Meanwhile the node is ready, and `may-stop` lets the next one restart. But `status` names the harmed copies, their shards are not `settled`, and no data that was set aside is deleted.
 `status` and `shard recover` also name the nodes that hold such data, before they offer a loss.
@@ -25,8 +25,6 @@ Meanwhile the node is ready, and `may-stop` lets the next one restart. But `stat
 **Cost.** Holes stay until the shard's last member is upgraded, even where an old node has a sound copy. If most copies of a shard are harmed, it then stops until one more is mended. A harmed node asks its old fellows for their reports twice a second.
 A read that meets a hole meanwhile restarts that node's engine, once for each shard. A checkpoint looks up each of its shards once more.
 The store's marking does not count a harmed shard's events as live, so their files are swept more often until it is mended. To count them was tried, and let the missing events hide as many erased ones.
-
-**What is left.** A harmed owner that serves on still tells a former member that it was removed, as 1.4.0 does, and that one then deletes its copy. That copy may have been the last sound one.
 
 **Tests.** On real nodes, `TestAnUpgradeSetsNoHarmedNodeAside`, in which each node has the only sound copy of some shard, `TestAHarmedOwnerThatMustSendACopyIsMendedAtOnce`, `TestALoneReplicaWithHolesStopsAndIsRecovered`
 and `TestNoLossIsOfferedWithoutNamingDataThatWasSetAside`. `TestAShardWithHolesCanStayInUseUntilItIsGivenUp` in `store`.

@@ -12,6 +12,7 @@ That happened if the sound node still ran 1.4.0, if its copy was further behind 
 **Fix.** One rule: a recovery gives up an event by itself only if every node has answered, and each has either nothing there or something that is shown to be of another history (`node/donors.go`).
 
 - Every node is asked, and not only the members. A node of 1.4.0 can't answer, so the recovery refuses and names it. A damaged replica that mends itself asks the others once the members have failed it.
+- A former member that comes back is told to delete its copy only by an owner that has searched its own store, and found the shard whole (`mayDismiss` in `node/harm.go`).
 - Where the notes of ends are gone, the copies are compared. Equal incarnations, or an event that both have after the hole, show one history. A shorter history, a trim that is undone, a lost incarnation or an event that differs shows another.
 - All else is **in doubt**, and so is all that a copy of another generation or log has. `shard recover` lists it, and revives nothing without `--old-events keep` or `drop`.
 
@@ -28,7 +29,7 @@ The heads are equal in both, and the note and the outcomes of the second are gon
 | Store each history's birth in its head | Only 1.4.0 makes holes, and it does not write that. |
 | Keep by default, as for writes in doubt | That would bring back events that a client has had erased. |
 
-**Cost.** Nothing in daily use. A recovery asks each node once for each shard with holes, and needs all nodes upgraded. A hole beyond the notes takes up to two more round trips. A recovery with events in doubt waits for the operator's choice, and so do its other shards.
+**Cost.** A node that was replaced while it was away keeps its old copies, and is not ready, until their owners' nodes have ended their first search. A recovery asks each node once for each shard with holes, and needs all nodes upgraded. A hole beyond the notes takes up to two more round trips. A recovery with events in doubt waits for the operator's choice, and so do its other shards.
 
 **Tests.** On real nodes: `TestARecoveryWaitsForASoundCopyThatIsTooOldToGiveEvents`, `TestAFormerMemberFillsTheHolesOfThePresentOnes`, `TestAnEventThatBothHaveShowsWhoseHistoryAnOldCopyHas`,
 and `TestARecoveryAsksAboutTheEventsOfAnOldCopy`, which plays both histories. `TestHeadsAndNotesTellHistoriesApart` in `node` has the rules.

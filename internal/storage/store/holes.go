@@ -73,6 +73,9 @@ func (s *Store) LacksOnlyEvents(shard uint32) bool {
 	return t.awaitsReplacement() && t.hasRemains()
 }
 
+// IsWhole reports whether a shard has no known damage.
+func (s *Store) IsWhole(shard uint32) bool { return s.current().shards[shard].isWhole() }
+
 // InUseWithHoles returns in order the shards that are known to have holes, and have not been given up.
 func (s *Store) InUseWithHoles() (shards []uint32) {
 	for shard, t := range s.current().shards {
