@@ -16,3 +16,4 @@ The format is a draft, so it never reaches a user's disk by default. A process a
 | A follow-up that waits behind a lock, as a private record of its target | `lock.Deferred`, `lock.Slots` | [Locks](locks-by-evidence.md#follow-ups-and-locks) |
 | The trail of a part's follow-up, the hash that a queued follow-up has of its two keys, and the question about them | `lock.Trail`, `followup.Slot.Pair`, `QueuedFollowUp.then` and `first_then`, `Delivery.awaited` | [Locks](locks-by-evidence.md#the-order-of-follow-ups-across-homes) |
 | A recovery's time, and the restores and recoveries that a backup has been through | `cluster.Recovery.At`, `cluster.Past` in `Restore` and in a manifest | [Floors](outbox-floors.md#exact-dates) |
+| In a node's note of the time, how cluster time stood to the boot clock, and which run wrote that | `clock.Saved.BootedAt` and `Run` | [A start on fast clocks](bugs/cold-start-on-fast-clocks.md) |

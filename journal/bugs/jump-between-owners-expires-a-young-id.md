@@ -16,7 +16,9 @@ The second condition keeps a follower that jumped a moment later than its owner 
 **Several jumps.** At first only the last jump between two ownerships was counted. A node now keeps its last 16, and the oldest of those stands for any earlier ones (`clock/jumps.go`).
 A new owner adds them up from the latest back, for as long as the entry's time lacks them. It also counts one from the 4 s before it got the entry, as it may have jumped before the old owner did. That case has no story of its own.
 
-**Left.** A new owner that started on the new time saw no jump, and the id gets `EXPIRED` with its result, as after [a cold start on fast clocks](cold-start-on-fast-clocks.md).
-If another replica has run throughout, that is no proof: its vote could tell of the jump. We did not build that. The restart that elects the owner is also what makes the time jump, so the vote can leave before its sender has jumped.
+**A new owner that started on the new time** saw no jump. From format 10 on it sees one [by its machine's boot clock](cold-start-on-fast-clocks.md).
+
+**Left.** If that machine has rebooted, the id gets `EXPIRED` with its result. Where another replica has run throughout, we have no proof that this must be so, as its vote could tell of the jump.
+We did not build that. The restart that elects the owner is also what makes the time jump, so the vote can leave before its sender has jumped.
 
 **Test.** `TestClockSteps` fails without the fix, in its timing 7, which needs `-tags thorough`. `TestSeveralJumpsBetweenOwnersAgeNoId` has two jumps.

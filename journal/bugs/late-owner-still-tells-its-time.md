@@ -1,6 +1,6 @@
 # late-owner-still-tells-its-time
 
-**State.** Open. No outcome is wrong, and the default window's grace covers the lag.
+**State.** Fixed.
 
 **Found by** an independent test of the fixes of time.
 
@@ -14,7 +14,13 @@
 - [The same without that bound](../runs/carry-the-time-past-the-lead.patch). A fast clock then passed the lead, on which fences rely (`TestAFastClockBehindASlowLinkStaysWithinTheLead`).
 - [A late node lost the time](../runs/late-node-loses-the-time.patch), and so its shards. In a jam of all links, writes then waited for 27 s (`TestNoOwnerChangesHoweverThinTheLinks`).
 
-**Not tried.** Reads could go without, but the client port waits 2 s for a time if an answer has none. A write's answer needs its `now` for a cut's order, so it would have to say that this is only a lower bound, and each library heed that.
 The case in which it was found, of [two equal regions](slow-link-between-two-regions-stops-clients.md), no longer makes the time late.
 
-**Test.** `test/known/late-owner-still-tells-its-time` is expected to fail.
+**Fix.** The harm was a short window, and a window has a grace of a fifteenth for clients whose time is off. An owner serves only while its rows are within the lease, which is that grace, but at least 10 s. So only a window of under 150 s could be cut short.
+A late node now estimates how far behind it is, and its answers' `now` adds what the grace does not cover (`owner/early.go`). Nothing is logged or decided by the estimate, which is where the first attempt went wrong. A higher `now` can't break a cut's order.
+
+To tell the whole estimate was the other way. A client's next write would then wait for the late owner's time, and get `CLOCK_AHEAD` beyond 3.5 s, in every jam and for any window.
+
+**Cost.** With a window of under 150 s, a write whose id is from such a `now` waits at the late owner for the part beyond the grace. With the default window nothing changes, and a late owner's `now` may still be some seconds old.
+
+**Test.** `TestAnIdFromALateOwnersTimeHasItsWholeWindow` in `internal/verify/sim`. It replaces a script that demanded a `now` under a second old in a window of 15 minutes. That script would still fail: it measured the lag, and the new test measures the promise.

@@ -40,6 +40,8 @@ type Now struct {
 	Stale bool
 	// Late means that old rows hold Cluster back. The node serves by it, but a client that took it would lose as much of its window.
 	Late bool
+	// Behind is how many µs that probably is. A fast clock behind a slow link looks the same, so nothing may be logged by it.
+	Behind uint64
 	// These two only rise, in µs since the process started. Stopwatch has surely passed, give or take
 	// a thousandth. Jumped sums the steps by which cluster time has outrun the monotonic clock.
 	Stopwatch, Jumped uint64
@@ -71,6 +73,7 @@ type Clock struct {
 	fence     fence
 	mark      Mark
 	legacy    Legacy
+	boot      boot
 
 	now   Now
 	floor int64
@@ -93,12 +96,13 @@ type Clock struct {
 }
 
 // New returns a clock that does not know the time yet. The nonce tells this run of the node from any other.
+// The caller leaves saved.BootedAt in only if the machine has stayed up since.
 func New(self cluster.NodeID, nonce uint64, layout *cluster.Map, saved Saved) *Clock {
 	c := &Clock{floor: int64(saved.Floor), legacy: saved.Legacy, mark: Mark{At: saved.Mark}}
 	c.mark.atStart, c.fence.atStart = saved.Mark+saved.Age, int64(saved.Floor+saved.Age)
 	c.mark.rebooted = saved.Mark == 0 || saved.Age == 0
 	c.own = &row{node: self, boot: uint32(nonce), logged: c.floor}
-	c.fence.ahead = int64(saved.Ahead)
+	c.fence.ahead, c.boot = int64(saved.Ahead), boot{began: saved.BootedAt, run: nonce}
 	c.random = rand.New(rand.NewPCG(nonce, 0))
 	c.TakeMap(layout)
 	return c
@@ -142,6 +146,7 @@ func (c *Clock) Settle(due bool, contact time.Duration) {
 	now.Stopwatch = c.stopwatch.run()
 	now.Moment = Moment(now.Stopwatch)
 	own.logged = max(own.logged, int64(now.Cluster))
+	c.boot.follow(now.Cluster)
 	c.mark.Follow(uint64(c.floor), c.Walls(), time.Duration(c.stopwatch.ran)*time.Microsecond)
 }
 
@@ -167,14 +172,22 @@ func (c *Clock) vote() {
 
 	best := c.borneOut()
 	offset := best - own.mono
-	// Late rows may have held the time back by their age.
-	if rise := offset - c.offset; now.Cluster != 0 && rise > max(slack, c.lag) {
+	// Late rows may have held the time back by their age, and in the last run by the lease.
+	rise, least := offset-c.offset, max(slack, c.lag)
+	if now.Cluster == 0 {
+		rise, least = c.boot.outrunBy(best), c.lease
+	}
+	if rise > least {
 		now.Jumped += uint64(rise)
 		now.Jumps = now.Jumps.with(jump{by: uint64(rise), at: now.Moment})
 	}
 	c.offset, c.lag, c.doubtful = offset, lag, doubtful
 	now.Stale, now.Cluster = false, max(now.Cluster, uint64(own.mono+offset))
-	now.Late = lag > c.patience && min(own.guess, c.reached(func(r *row) int64 { return r.guess + c.age(r) }))-int64(now.Cluster) > tolerance
+	now.Behind = 0
+	if lag > c.patience {
+		now.Behind = uint64(max(min(own.guess, c.reached(func(r *row) int64 { return r.guess + c.age(r) }))-int64(now.Cluster), 0))
+	}
+	now.Late = now.Behind > tolerance
 	now.Covered = max(now.Covered, time.Duration(c.covered(int64(now.Cluster)))*time.Microsecond)
 	c.weighAhead()
 	c.crossOutage()

@@ -1,6 +1,9 @@
 package clock
 
-import "slices"
+import (
+	"slices"
+	"time"
+)
 
 // A jump is a step, in µs, by which cluster time has outrun the monotonic clock.
 type jump struct {
@@ -34,4 +37,26 @@ func (js *Jumps) Lacked(since Moment, behind uint64) (sum uint64) {
 		sum += j.by
 	}
 	return sum
+}
+
+// boot lets a process see a jump between its predecessor's time and its own first. Only the machine's boot clock has run through both.
+type boot struct {
+	// clock is its reading, or 0 if there is none. Began is the cluster time at which it was 0, or 0 if nothing tells.
+	clock, began, run uint64
+}
+
+// SinceBoot takes the round's reading of the machine's boot clock.
+func (c *Clock) SinceBoot(reading time.Duration) { c.boot.clock = uint64(reading.Microseconds()) }
+
+func (b *boot) follow(now uint64) {
+	if b.clock != 0 {
+		b.began = now - min(now, b.clock)
+	}
+}
+
+func (b *boot) outrunBy(now int64) int64 {
+	if b.clock == 0 || b.began == 0 {
+		return 0
+	}
+	return now - int64(b.began+b.clock)
 }

@@ -11,6 +11,8 @@ type Saved struct {
 	// Mark is Mark.At.
 	Mark uint64
 	Legacy
+	// BootedAt is cluster time less the machine's boot clock, or 0. Run is the nonce of the run that logged it. Both need format 10.
+	BootedAt, Run uint64
 	// Age is not logged. It is how long ago all this was, if the machine has stayed up and so can tell.
 	Age uint64
 }
@@ -29,12 +31,16 @@ func (c *Clock) Inherit(logged uint64) { c.legacy.Reached = max(c.legacy.Reached
 
 // Save returns what to keep.
 func (c *Clock) Save() Saved {
-	return Saved{Floor: uint64(c.floor), Ahead: uint64(c.fence.ahead), Mark: c.mark.At, Legacy: c.legacy}
+	return Saved{Floor: uint64(c.floor), Ahead: uint64(c.fence.ahead), Mark: c.mark.At, Legacy: c.legacy, BootedAt: c.boot.began, Run: c.boot.run}
 }
 
 // Append appends the encoding to buf. It begins as no note of format 4 could.
 func (s Saved) Append(buf []byte) []byte {
-	return codec.AppendUints(buf, 0, 1, s.Floor, s.Ahead, s.Mark, s.Reached, s.Owed)
+	buf = codec.AppendUints(buf, 0, 1, s.Floor, s.Ahead, s.Mark, s.Reached, s.Owed)
+	if s.BootedAt != 0 {
+		buf = codec.AppendUints(buf, s.BootedAt, s.Run)
+	}
+	return buf
 }
 
 // Replay takes in a later note.
@@ -45,7 +51,7 @@ func (s *Saved) Replay(data []byte) error {
 		n[i] = r.Uint()
 	}
 	if n[0] == 0 && n[1] == 1 {
-		*s = Saved{Floor: n[2], Ahead: n[3], Mark: n[4], Legacy: Legacy{Reached: n[5], Owed: n[6]}}
+		*s = Saved{Floor: n[2], Ahead: n[3], Mark: n[4], Legacy: Legacy{Reached: n[5], Owed: n[6]}, BootedAt: n[7], Run: n[8]}
 		return r.Err()
 	}
 	// Of format 4's numbers, these still matter. The last two are the lengths of the jumps that deadlines were put off by.

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/base/timeout"
 	"github.com/parcelwise/waybill/internal/engine/clock"
 )
@@ -67,7 +68,11 @@ func (c *Core) noteTime() {
 	if c.timeIsDue() {
 		c.saveTimeAt = c.now.Mono + saveTimeInterval
 	}
-	c.batch.Note(c.clock.Save().Append([]byte{timeNote}))
+	saved := c.clock.Save()
+	if !c.layout.Formats.Uses(cluster.Format10) {
+		saved.BootedAt = 0
+	}
+	c.batch.Note(saved.Append([]byte{timeNote}))
 }
 
 // replayNotes gives the notes of the time to saved, and all others to rest.

@@ -39,4 +39,4 @@ func noteOf(what []byte) (n Note) {
 var Noted = entry.Completion{Answer: []byte{0}}
 
 // Has reports whether the notes since a time will be kept for as long from now as outcomes are promised.
-func (p Policy) Has(time, now uint64) bool { return now <= time+p.grace() }
+func (p Policy) Has(time, now uint64) bool { return now <= time+p.Grace() }

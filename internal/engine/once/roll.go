@@ -39,7 +39,7 @@ func IsOfRolls(key []byte) bool { return bytes.HasPrefix(key, []byte(RolledKey))
 // RollSpan returns the seqs that a revocation may have left unanswered. It is dated to the second, and a device takes a while to notice it.
 // That is one window. Two more are for any earlier revocation that it has replaced in the list before that one's roll was due.
 func (p Policy) RollSpan(revoked uint64) (from, to uint64) {
-	return minus(revoked, 3*uint64(p.Window.Microseconds())), revoked + slack + p.grace()
+	return minus(revoked, 3*uint64(p.Window.Microseconds())), revoked + slack + p.Grace()
 }
 
 // Lack reports whether an id is sure never to have had a record.

@@ -20,7 +20,7 @@ const clockError = time.Second
 
 // FenceAt returns a seq above any that an owner with this policy could have decided by a cluster time.
 func (p Policy) FenceAt(now uint64) uint64 {
-	return now + p.grace() + uint64(clockError.Microseconds())
+	return now + p.Grace() + uint64(clockError.Microseconds())
 }
 
 func minus(a, b uint64) uint64 {
@@ -89,7 +89,7 @@ func (p Policy) Judge(a Attempt, t entry.Times, found state.Found) Verdict {
 		return Superseded
 	case a.Seq < t.Fence, a.Origin == OtherCluster:
 		return Fenced
-	case a.Seq > t.Time+p.grace():
+	case a.Seq > t.Time+p.Grace():
 		return ClockAhead
 	case a.hasPredecessor(t) && found.Latest < a.After:
 		return Waiting

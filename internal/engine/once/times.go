@@ -22,8 +22,8 @@ type Policy struct {
 	KeepOutcomes time.Duration
 }
 
-// grace is how far a client's idea of cluster time may be off, either way.
-func (p Policy) grace() uint64 {
+// Grace is how far a client's idea of cluster time may be off, either way.
+func (p Policy) Grace() uint64 {
 	return uint64(p.Window.Microseconds()) / 15
 }
 

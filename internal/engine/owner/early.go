@@ -35,7 +35,12 @@ type earlyWrite struct {
 }
 
 // answerTime is the `now` of an answer. The log's time may be a little ahead, from another node, and so may that of a part's commit.
-func (o *Owner) answerTime() uint64 { return max(o.applied.Times.Time, o.env.Now.Cluster, o.endedAt) }
+func (o *Owner) answerTime() uint64 {
+	// An id from a late time has its whole window only while the grace covers that.
+	now := o.env.Now
+	beyondGrace := now.Behind - min(now.Behind, o.env.Policy.Grace())
+	return max(o.applied.Times.Time, now.Cluster+beyondGrace, o.endedAt)
+}
 
 // isEarly reports whether a write's seq may be from an answer whose time this shard has not reached.
 func (o *Owner) isEarly(t *task) bool {

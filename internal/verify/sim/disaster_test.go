@@ -17,7 +17,7 @@ var plantedDisasterBugs = []plantedBug{
 	{
 		name: "fence-without-the-grace", breaks: TrueRefusals, script: "TestFenceByTimeCoversTheGrace",
 		file: "engine/once/table.go",
-		old:  "now + p.grace() + uint64(clockError.Microseconds())", new: "now",
+		old:  "now + p.Grace() + uint64(clockError.Microseconds())", new: "now",
 	},
 	{
 		name: "fence-before-the-record", breaks: TrueRefusals, seeds: DisasterSeeds,

@@ -41,3 +41,69 @@ func TestSeveralJumpsBetweenOwnersAgeNoId(t *testing.T) {
 		second.start()
 	})
 }
+
+func tellInFormat10(t *testing.T, story func(script)) {
+	shape := calmShape(3)
+	shape.format, shape.draft = newestFormat, true
+	tellOn(t, shape, story)
+}
+
+func TestAStartOnFastClocksAgesNoIdIfTheMachinesStayedUp(t *testing.T) {
+	tellInFormat10(t, func(s script) {
+		owner, first, _ := s.cast()
+		young, unsent := s.apply(owner), s.stamped(owner)
+		s.stopAll()
+		owner.setClock(24 * time.Hour)
+		first.setClock(24 * time.Hour)
+		s.runFor(3 * time.Second)
+		s.startAll()
+		s.rest()
+		s.Greater(s.ahead(owner.process.clusterTime()), 23*time.Hour)
+		s.keepsItsWindow(owner, young)
+		s.keepsItsWindow(owner, unsent)
+		s.runFor(young.stamp.sent + s.shape.window*6/5 - s.now)
+		s.Equal(api.Outcome_EXPIRED, s.ask(owner, young.copy(), young).Outcome)
+	})
+}
+
+func TestNoOutagePassesForAJump(t *testing.T) {
+	const outage = 2 * time.Minute
+	for name, meanwhile := range map[string]func(s script){
+		"all are stopped": func(s script) { s.runFor(outage) },
+		"each runs alone": func(s script) {
+			for _, m := range s.machines {
+				m.start()
+				s.runFor(outage / 3)
+				m.stop(killed)
+			}
+		},
+		"all reboot, and each then runs alone": func(s script) {
+			s.startAll()
+			s.cutPower()
+			s.runFor(outage)
+			for _, m := range s.machines {
+				m.start()
+				s.runFor(2 * time.Second)
+				m.stop(killed)
+			}
+		},
+		"all reboot": func(s script) {
+			s.startAll()
+			s.cutPower()
+			s.runFor(outage)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			tellInFormat10(t, func(s script) {
+				owner, _, _ := s.cast()
+				s.runFor(2 * outage)
+				old := s.apply(owner)
+				s.stopAll()
+				meanwhile(s)
+				s.startAll()
+				s.rest()
+				s.Equal(api.Outcome_EXPIRED, s.ask(owner, old.copy(), old).Outcome)
+			})
+		})
+	}
+}

@@ -3,13 +3,19 @@ package sim
 import (
 	"testing"
 	"time"
+
+	"github.com/parcelwise/waybill/api"
 )
 
 // tellOfALateOwner plays a story in which the owner and one follower hear the other three nodes seconds late.
 // That follower needs those for another shard, so it grows patient, and its own time stays right.
 func tellOfALateOwner(t *testing.T, late time.Duration, story func(s script, owner *machine, heal func())) {
+	tellOfALateOwnerIn(t, 15*time.Minute, late, story)
+}
+
+func tellOfALateOwnerIn(t *testing.T, window, late time.Duration, story func(s script, owner *machine, heal func())) {
 	shape := calmShape(5)
-	shape.shards, shape.window = 2, 15*time.Minute
+	shape.shards, shape.window = 2, window
 	tellOn(t, shape, func(s script) {
 		s.place(0, 1, 2, 3)
 		s.place(1, 4, 5, 2)
@@ -67,4 +73,19 @@ func (s script) stampedBeforeSuspending(d, life time.Duration, machines ...*mach
 	s.runFor(d)
 	wr.stamp.sent = s.now
 	return wr
+}
+
+// The default window's grace covers any lateness at which an owner serves. That of a short window does not.
+func TestAnIdFromALateOwnersTimeHasItsWholeWindow(t *testing.T) {
+	const window = 15 * time.Second
+	tellOfALateOwnerIn(t, window, 3600*time.Millisecond, func(s script, owner *machine, heal func()) {
+		c := s.newClient()
+		c.offset = int64(s.read(owner).Now) - s.now.Microseconds()
+		wr := c.draft(s.keys[0])
+		heal()
+		s.runFor(wr.stamp.sent + window - time.Second/2 - s.now)
+		if answer := s.ask(owner, wr.copy(), wr); answer.Outcome == api.Outcome_EXPIRED {
+			s.violate(FullWindow, "%v gets %v within its window", wr, answer)
+		}
+	})
 }

@@ -199,6 +199,21 @@ var plantedTimeBugs = []plantedBug{
 		old:  "slices.Backward(js[:])", new: "slices.Backward(js[len(js)-1:])",
 	},
 	{
+		name: "a-start-sees-no-jump", breaks: FullWindow, script: "TestAStartOnFastClocksAgesNoIdIfTheMachinesStayedUp",
+		file: "engine/core/round.go",
+		old:  "c.clock.SinceBoot(in.Boot)", new: "",
+	},
+	{
+		name: "another-boots-clock-is-believed", breaks: FullWindow, script: "TestNoOutagePassesForAJump",
+		file: "engine/core/open.go",
+		old:  "saved.Run != config.Kept.Mark.Boot.Nonce", new: "false",
+	},
+	{
+		name: "a-late-time-is-told-as-it-is", breaks: FullWindow, script: "TestAnIdFromALateOwnersTimeHasItsWholeWindow",
+		file: "engine/owner/early.go",
+		old:  "now.Behind - min(now.Behind, o.env.Policy.Grace())", new: "uint64(0)",
+	},
+	{
 		name: "outages-age-no-id", breaks: FullWindow,
 		file: "engine/once/times.go",
 		old:  "minus(step, s.Jumped), window)", new: "minus(step, skip), window)",
@@ -218,7 +233,7 @@ var plantedTimeBugs = []plantedBug{
 	{
 		name: "answer-is-before-its-entry", breaks: WholeCuts,
 		file: "engine/owner/early.go",
-		old:  "max(o.applied.Times.Time, o.env.Now.Cluster,", new: "max(o.env.Now.Cluster,",
+		old:  "max(o.applied.Times.Time, now.Cluster+beyondGrace,", new: "max(now.Cluster+beyondGrace,",
 	},
 
 	// Tokens.

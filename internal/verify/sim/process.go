@@ -121,7 +121,7 @@ func (p *process) round() {
 	w.beginRound(p)
 	in.Mono, in.Wall, in.ReadWait = p.mono(), p.machine.wall(), p.machine.readWait
 	in.Space, in.Lap = p.machine.space, p.lap()
-	in.Boot = in.Mono + p.machine.slept()
+	in.Boot = p.origin + in.Mono + p.machine.slept() - p.machine.booted
 	if err := p.core.Round(&in); err != nil {
 		p.machine.fail(err)
 		return
