@@ -19,4 +19,7 @@ Nothing applies twice. A suspension on other systems than Linux is the same.
 **Now.** Two histories give every node the same readings of both clocks: all machines stand still for 45 s, and their wall clocks are then set right; or all run on, and their wall clocks are stepped ahead by 45 s in error.
 To count the 45 s is right in the first, and erases records early in the second. So they are left out, and things end later by just that much.
 
+To break that, one needs a witness that differs. A node that ran on is one, and the vote uses it once half have. The boot clock is one, and is used where the machine lets it count the pause.
+A client's `seq` from a clock of its own is none, as the same time server may have stepped that clock, and any client could then erase records. A hypervisor may announce a pause to its guests, but these histories are of one that does not.
+
 **Test.** `TestAnUnnoticedSuspensionOnlyPutsThingsOff` in `internal/verify/sim`.

@@ -2,7 +2,7 @@
 
 **State.** Fixed, but for a remnant.
 
-**Verdict** of [the independent check](../proofs.md). Two real attempts have failed, and both are told below. A fix is possible only if the backup holds up writes.
+**Verdict** of [the independent check](../proofs.md). Three real attempts have failed, and are told below. A fix is possible only if the backup holds up writes.
 Two programs that share nothing write to two shards, and no packet passes between the two owners meanwhile. In one history the first owner's clock is ahead, and its write came first.
 In the other the clocks are right, and its write came second. Both logs are the same, whatever they record, so a cut is safe only if it has both writes or neither.
 Under steady load every cut falls between some such pair, unless all owners hold their answers while it is marked. [That was turned down](cut-is-of-no-moment.md), as it stalls all clients every two seconds and does nothing for `--at`.
@@ -38,6 +38,17 @@ and real pauses of 0.6 s now put deadlines off by as much, so `TestFaultsOfEachN
 **Built, and left out: doubt a step of half a second.** [This patch](../runs/doubt-half-a-second.patch) still counts such a step in the node's uptime, so its peers' stopwatches lose nothing.
 Only its own stopwatch leaves out what the vote does not bear out, and so the log shows the leap. That mended steps of 0.6, 0.7, 0.8 and 0.95 s, but not those of 0.3, 0.45 and 0.52 s.
 The same test failed again for real pauses of 0.6 s.
+
+**Built in part, and left out: note what a vote refutes.** A leap and a real pause differ at the next vote. In [this patch](../runs/note-what-a-vote-refutes.patch) a node notes the times that it has told and that most rows then contradict. No stopwatch or deadline changes.
+We played the story 30 times for each size, on 5 and on 10 nodes:
+
+| The leap | Swaps, of 60 | Known when both writes were answered | Known later | At worst after |
+|--:|--:|--:|--:|--:|
+| 0.1 s | 60 | 0 | 0 | |
+| 0.2, 0.3, 0.5 and 0.8 s, each | 60 | 0 | 60 | 0.18 s on 5 nodes, and 0.32 s on 10 |
+
+So the note lowers the bound from a second to about a heartbeat, but it always comes after a cut could have been made. Each pass of a backup would have to wait for a vote at every node that has just had a slow round.
+Those are the starved nodes that [already put cuts off](stalled-shard-puts-off-cuts.md) in a large cluster, so we did not connect it to the backup. Nor would it close the bug: an owner that is killed before that vote leaves the two histories above.
 
 **Cost.** After such a leap the shard takes no new write for up to 2.5 s, or 33 s by default if a cut-off few had gone on. Clients that were told of it wait as long on other shards.
 A client whose own clock is fast waits for a heartbeat or so at each write, and for 3 s while a node is down. While two are unheard, as they usually are in a cluster of over nine, it waits for its `seq`, and gets `CLOCK_AHEAD` after 3.5 s.

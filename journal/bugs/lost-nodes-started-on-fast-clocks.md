@@ -18,4 +18,6 @@ Clocks that are set ahead under the running nodes do the same, by a hundredth of
 **A second look,** by reasoning alone, confirms that. The survivor stops at noon, the recovery is at 12:10, and at 13:00 an id of 13:00 arrives. In one history the lost nodes had started an hour fast, and refused it.
 In the other their clocks were right, and it is new. The survivor's disk, its clocks and the request are the same, and the second must apply.
 
+**The lost nodes can't help either.** [One proof](../measured-fences.md#one-proof-for-all-four) covers what both sides could do, for this bug and its three relatives.
+
 **Test.** `test/known/lost-nodes-started-on-fast-clocks` is expected to fail.

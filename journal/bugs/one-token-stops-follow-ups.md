@@ -29,5 +29,9 @@ A new owner works out again which follow-ups had no room.
 
 **What is left.** Without tokens there are no such places, and some hundreds of names can still use up the reserve. Names are then free: a place for each would leave the queue no bound, and a hostile client could use its victim's.
 
+No fix is possible there while the queue has a bound. Say that it holds at most *n* follow-ups for a target that is away, and that *n* + 1 writes arrive under *n* + 1 new names, from one gateway's address.
+In one history each is an honest client's first. In the other a hostile client made up all but the last, or all but any other one. The owner sees the same bytes, and must refuse one of them, so there is a history in which that is the honest write.
+A share for each address would not help those behind that gateway. And a client that may use any name can also erase any record, so such a cluster promises nothing against it. The refusal is an `UNKNOWN`, and nothing is lost.
+
 **Test.** `TestRefusedFollowUpsHoldUpNoOthers`, `TestNamesThatFillTheQueueLeaveRoomForOthers` and `TestNoNumberOfTokensTakesAnotherNamesPlace` in `internal/engine/owner`. The simulator's seeds with follow-ups shrink the ring to 1 or 3, and so go beyond it.
 `TestHundredsOfTokensKeepNoFollowUpOut` in `test` has the load that showed the remnant, with a token for each name. `test/known/one-token-stops-follow-ups` has it without tokens, and is expected to fail.

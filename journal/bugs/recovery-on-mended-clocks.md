@@ -28,6 +28,8 @@ Before format 4 nothing is noted, so only clocks that are behind the survivor's 
 
 **A second look,** by reasoning alone, confirms the proof. A client that had heard the lost nodes' time could tell it. But the late copy may come first, and any client could then move the fence.
 
+**The lost nodes can't help either.** [One proof](../measured-fences.md#one-proof-for-all-four) covers what both sides could do, for this bug and its three relatives. It also tells of [a second attempt](../measured-fences.md#the-lost-nodes-held-such-ids-and-that-was-left-out), in which they held such ids.
+
 **Test.** `TestLineageFencesIDsFromAnyClock` in `internal/verify/sim`, and `TestRecoveryFencesEarlierIDsWhateverTheirClock` in `test`. `TestAMachineThatStayedUpSeesThatTheClocksWentBack` and `TestClocksThatWentBackUnseenFenceNothing` in `internal/verify/sim`.
 `test/known/recovery-on-mended-clocks` reboots the survivor, and is expected to fail.
 With the first fix, one run of 15 on real processes got no answer at all after the recovery. Its logs were not kept, and the cause is not known.

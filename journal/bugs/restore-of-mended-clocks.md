@@ -27,5 +27,7 @@ The backup's bytes and every clock are the same in both, [as in a recovery](reco
 
 **A second look,** by reasoning alone, confirms the proof. The old cluster could stop deciding at some time after its last cut, which the manifest would name. But a backup's outage would then stop all writes.
 
+**The lost nodes can't help either.** [One proof](../measured-fences.md#one-proof-for-all-four) covers what both sides could do, for this bug and its three relatives. It also tells of [a second attempt](../measured-fences.md#the-lost-nodes-held-such-ids-and-that-was-left-out), in which they held such ids.
+
 **Test.** `TestTheBackupsMachineSeesThatAllWallClocksWentBack` in `test`. `TestLineageFencesIDsFromAnyClock` in `internal/verify/sim`, and `TestRestoreFencesTheOldClustersIDsWhateverTheirClock` in `test`. `clocks_test.go` in `internal/control/backup`.
 `test/known/restore-of-mended-clocks` shows what is left, and is expected to fail.

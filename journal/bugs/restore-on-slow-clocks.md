@@ -27,5 +27,7 @@ So it does if S3's clock says that more time has passed since that cut.
 
 **A second look,** by reasoning alone, confirms the proof. A late id that is ahead of the new cluster's time is no witness: a fast client makes the same, and the copy may come once it is ahead no more.
 
+**The lost nodes can't help either.** [One proof](../measured-fences.md#one-proof-for-all-four) covers what both sides could do, for this bug and its three relatives.
+
 **Test.** `TestTheBackupsMachineSeesThatAllWallClocksWentBack` in `test`. `TestLineageFencesIDsFromAnyClock` in `internal/verify/sim`, and `TestRestoreFencesTheOldClustersIDsWhateverTheirClock` in `test`. `TestARestoreWaitsForSlowClocks` in `test`, and `TestOneNodesTimeIsNotTheClusters` in `internal/control/survey`.
 `test/known/restore-on-slow-clocks` sends an id without a lineage, and is expected to fail.
