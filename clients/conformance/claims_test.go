@@ -30,6 +30,7 @@ var claimCases = []testCase{
 	{"outbox-garbled-then-recovered", time.Minute, outboxGarbledThenRecovered},
 	{"outbox-recovery-undone", 30 * time.Second, outboxRecoveryUndone},
 	{"outbox-undone-and-passed", 30 * time.Second, outboxUndoneAndPassed},
+	{"outbox-undone-behind-a-fence", 30 * time.Second, outboxUndoneBehindAFence},
 	{"outbox-cancelled-by-a-person", time.Hour, outboxCancelledByAPerson},
 	{"outbox-cancelled-in-the-middle", time.Hour, outboxCancelledInTheMiddle},
 	{"outbox-answers-lost", time.Hour, outboxAnswersLost},
@@ -270,6 +271,20 @@ func outboxRecoveryUndone(t *testing.T, r *rig) {
 	r.network.decideFates(nil)
 	requireApplied(t, r.start(settings).wait(number), collected(1)...)
 	r.requireStored(parcel, "1")
+}
+
+// outboxUndoneBehindAFence is the story of outboxUndoneAndPassed, but no farewell can be made. A cancel must stand in for it.
+func outboxUndoneBehindAFence(t *testing.T, r *rig) {
+	var refused atomic.Int64
+	r.network.decideFates(func(i item) fate {
+		if i.isClaim() && strings.HasSuffix(i.Ops[1].GetAppend().GetEvent(), " farewell") {
+			refused.Add(1)
+			return fate{refusal: api.Refusal(api.Cause_RESTORING, "the shard does not serve yet")}
+		}
+		return fate{}
+	})
+	outboxUndoneAndPassed(t, r)
+	require.NotZero(t, refused.Load())
 }
 
 // outboxUndoneAndPassed has a restore undo a write, and a later opening send the next. A backup of the file still has the first.

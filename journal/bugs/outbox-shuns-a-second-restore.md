@@ -17,6 +17,7 @@ A cluster that has replaced A by a real restore takes such a client for its own.
 We did not keep A as the file's *first* cluster, which would have been less code. An outbox may go back to its first cluster. So a device that had begun on a copy for tests, and was then given the real addresses, would have sent its writes to the real cluster.
 
 **Cost.** About 27 more bytes in each HTTP request of such a client. A gateway must pass the header on.
+Like an outbox that began on A, one that began on B now [follows an undeclared rehearsal](clients-leave-a-cluster-that-answers.md) of A, or a restore that was given up, if that has its addresses while B is silent.
 
 **What is left.** A file learns the id only from B. So it must still be given C's id if B's nodes were of 1.4.0, or a gateway dropped the header. So it must if C's backup is of a cluster before A.
 

@@ -25,4 +25,4 @@ If a *newer* copy of the file is opened after an older one has made such a cance
 
 **What is left.** A cancel is made only in the shard of a write's own key, and not in those of its parts.
 
-**Test.** The stories `farewell-outlasts-a-restore`, `cancel-for-a-farewell` and `cancels-for-a-farewell-are-dropped`, whose transcripts all four libraries follow, and the mixes with `fences`. The finder's script passes on real nodes.
+**Test.** The stories `farewell-outlasts-a-restore`, `cancel-for-a-farewell` and `cancels-for-a-farewell-are-dropped`, whose transcripts all four libraries follow, and the mixes with `fences`. The case `outbox-undone-behind-a-fence` has each library make the cancel on real nodes. The finder's script passes too.
