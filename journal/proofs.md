@@ -44,6 +44,31 @@ The second pair is alike: 225,950 is 225,910 plus 40. And one such pair is enoug
 The earlier argument went by the times in the ids, and was weaker than it looked. An id's time is only a lower bound, and by the ids alone the first pair is still reversed, by 83 ms.
 The other four were not printed, and the traces are gone. [The same load on one clock](runs/fleet.md#a-thousand-nodes) showed none.
 
+## The 177 cases, and the consumer's count
+
+[The target's run](runs/target.md#two-audits-raised-an-alarm) left two more doubts. An audit called 177 reads or writes out of order while the load's clocks lay 131 ms apart, and a consumer that began late counted 142,889 writes too few. Both traces are gone.
+So [a script](runs/flags-and-counts) repeats the stories on three real nodes, at 3,000 writes and as many reads a second, through a pause, a crash and a stop of all nodes.
+
+The **nodes'** clocks lie 131 ms apart, in case that was the cause. The three loads share one true clock, so their trace can be audited with no allowance. The same trace is then audited again with each load's times shifted. We ran it three times.
+
+| The loads' clocks | The audit's allowance | Cases of `fresh-reads` | `shard-order` | `linearizable` |
+|---|--:|--:|--:|--:|
+| One clock | none | 0, 0, 0 | 0, 0, 0 | 0, 0, 0 |
+| 90 ms apart | 50 ms each | 0, 0, 0 | 0, 0, 0 | 0, 0, 0 |
+| 131 ms apart | 50 ms each | 2,566, 3,002, 2,731 | 966, 1,408, 1,222 | 1,708, 2,291, 902 |
+
+So the drift alone breaks the two promises that the run's audit named, in a history that is known to be sound, and the nodes' clocks break none. It can put a case up to 31 ms beyond the allowance, and the three that were printed were 5 to 12 ms beyond it.
+The run's audit did not name `linearizable`. It checks only a sample of the keys for that, and our 30 counters are far busier than its were.
+
+| The consumer | Writes that it lacked, of about 142,000 | The last of those was sent |
+|---|--:|---|
+| began before the load | 0, 0, 0 | |
+| began `--from now`, 3.0 to 3.1 s into the load | 7,397, 7,210, 7,538 | 0.11 to 0.15 s after its process was started |
+
+We compared the ids themselves, and not their count. A late consumer lacks only what came before its first page, and neither lacked anything from the faults. The first two runs ended in an alarm of the script's own: the early consumer also had six writes that the load makes for itself and does not trace.
+
+**What this does not show.** The old figure itself can't be worked out. It is 1.1 s of that load, where a start "about three seconds" late should have cost more, and nobody measured that start. Nor can 177 cases whose trace is gone be cleared one by one. The repeat is also 44 times smaller in rate, and has no regions.
+
 ## Remnants that the known issues did not link
 
 We also read what is left in each page that is not plainly "Fixed", or that has a paragraph on what is left, and that the known issues did not link.

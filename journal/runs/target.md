@@ -183,7 +183,7 @@ Three of region a's four machines lost 30% or more and gave their shards away, s
 | | The restore | 116 MB a second for each node | **13**: 26 GB in 166 s |
 
 The audit found the promise of 10 s broken for 2.1 million writes. About 7.7 million of the fill's writes expired before they were read back, as planned, and 179,722 others were not read back.
-The consumer began about three seconds after the warm-up did, and counted 142,889 fewer writes than the load. So this run can't show by the count that no key's first or last change was missed.
+The consumer began about three seconds after the warm-up did, and counted 142,889 fewer writes than the load. So this run can't show by the count that no key's first or last change was missed. [A repeat in small](../proofs.md#the-177-cases-and-the-consumers-count) missed none.
 The upgrade was finalized after its load had ended. The restored cluster had the same digests for the counters, the accounts and 443,000 parcels.
 
 **The backup had no cut until the load had ended.** Its full copy went at about 90 MB a second, and the faults came before that copy was whole. A disaster in those minutes would have found nothing to restore.
