@@ -10,6 +10,8 @@
 
 **Fix.** The backup first tells each node that it reaches, and that node serves nobody until its map changes. The backup says so, and repeats both steps until the edit is made.
 
-**Cost.** One more request to each node. A node that restarts meanwhile serves until the backup's next try.
+At first one try at the edit could take minutes, and an independent test restarted the nodes meanwhile. A try now ends after five seconds.
+
+**Cost.** One more request to each node. A node that restarts meanwhile serves until the backup's next try, for up to ten seconds.
 
 **Test.** `TestAReplacedClusterIsClosedThoughItsCatalogIsDown` in `test`.

@@ -10,6 +10,8 @@
 
 **Fix.** A new cut of any cluster that it replaces now stops the restore as an answer from a node does, and the new cluster stays closed.
 
+An independent test of that fix found that a damaged last manifest passed for a new cut, and so stopped every restore. The restore now compares with the cuts that it first listed.
+
 **Cost.** A retired cluster goes on making cuts. If the restore can't reach that cluster, the operator must stop its backup first.
 
 **Test.** `TestABackupThatMakesACutDuringARestoreStopsItAndGetsNoWord` in `control/backup`.

@@ -51,6 +51,8 @@ type restorer struct {
 	began   time.Time
 	// sawRetired has the addresses at which a node of an old cluster has said that it is retired.
 	sawRetired sync.Map
+	// firstSeen has, for each of those clusters, the time of its continuous backup's last cut when the restore first looked.
+	firstSeen sync.Map
 	// revoked has all that the old cluster is known to have revoked, up to the time revokedAt. That is 0 if nothing is known.
 	revoked   revocation.Entries
 	revokedAt uint64

@@ -51,8 +51,14 @@ func (r *restorer) oldBackups() (all []oldBackup) {
 	return all
 }
 
-func (b oldBackup) hasGrown(cuts []archive.Cut) bool {
-	return len(cuts) > 0 && cuts[len(cuts)-1].Time > b.lastCut
+// hasGrown compares a backup's cuts with those that it had when the restore first looked. Its last manifest may have been damaged even then.
+func (r *restorer) hasGrown(b oldBackup, cuts []archive.Cut) bool {
+	var last uint64
+	if len(cuts) > 0 {
+		last = cuts[len(cuts)-1].Time
+	}
+	first, _ := r.firstSeen.LoadOrStore(b.Cluster, last)
+	return last > first.(uint64)
 }
 
 // checkOldBackups finds an old cluster that runs out of the restore's reach.
@@ -62,7 +68,7 @@ func (r *restorer) checkOldBackups(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if b.hasGrown(cuts) {
+		if r.hasGrown(b, cuts) {
 			return fmt.Errorf("the old cluster %s still runs, as its backup has saved cuts during this restore. If this restore is to replace it, "+
 				"stop it, or retire it and stop that backup. If no client will write to the restored one, give --beside-old", b.Cluster)
 		}
@@ -91,7 +97,7 @@ func (r *restorer) leaveWord(ctx context.Context, b oldBackup) {
 	}
 	switch {
 	case err != nil || len(cuts) == 0:
-	case b.hasGrown(cuts):
+	case r.hasGrown(b, cuts):
 		r.Say(fmt.Sprintf("the backup of cluster %s has saved cuts during this restore, so that cluster runs. Unless this is a rehearsal, retire it now", b.Cluster))
 	case wait <= 0:
 		err = b.NoteReplaced(ctx, r.cluster.view().Cluster)
@@ -118,14 +124,15 @@ func overdueAfter(cuts []archive.Cut) time.Duration {
 	return 3 * time.Duration(gaps[(len(gaps)-1)/2]) * time.Microsecond
 }
 
+const heedEvery = 5 * time.Second
+
 // keepHeedingRestores retires the cluster once a restore has replaced it. The backup goes on, and so keeps what the cluster has taken meanwhile.
 func (t *taker) keepHeedingRestores(ctx context.Context) error {
-	const every = 5 * time.Second
 	for {
 		if by, err := t.series.ReplacedBy(ctx); err == nil && by != "" {
 			t.note(t.retireFor(ctx, by))
 		}
-		if err := sleep.For(ctx, every); err != nil {
+		if err := sleep.For(ctx, heedEvery); err != nil {
 			return err
 		}
 	}
@@ -139,7 +146,9 @@ func (t *taker) retireFor(ctx context.Context, by string) error {
 	if !t.cluster.view().Retired {
 		t.tellNodes(ctx, "retire/node", request)
 	}
-	if err := t.cluster.call(ctx, "retire", request, new(admin.Edited)); err != nil {
+	editing, cancel := context.WithTimeout(ctx, heedEvery) // A node that restarts meanwhile must be closed again.
+	defer cancel()
+	if err := t.cluster.call(editing, "retire", request, new(admin.Edited)); err != nil {
 		t.Say(fmt.Sprintf("a restore has replaced this cluster by %s. The nodes that answer are closed, but it can't be retired yet: %v", by, err))
 		return err
 	}

@@ -24,22 +24,35 @@ func TestOnlyABackupThatHasPlainlyStoppedIsToldToRetireItsCluster(t *testing.T) 
 func TestABackupThatMakesACutDuringARestoreStopsItAndGetsNoWord(t *testing.T) {
 	const second = 1_000_000
 	restored := nodeThatAnswers(t, func(string) any { return admin.Whereabouts{Protocol: peer.Protocol, Cluster: "abc123"} })
-	for lastCut, isLeft := range map[uint64]bool{2 * second: false, 3 * second: true, 4 * second: true} {
+	for name, story := range map[string]struct {
+		lastSound uint64
+		grows     bool
+	}{
+		"it grows": {3 * second, true}, "it has stopped": {3 * second, false},
+		"its last manifest is damaged": {2 * second, false}, "a single backup has followed": {4 * second, false},
+	} {
 		to, err := bucket.Open(t.TempDir())
 		require.NoError(t, err)
 		series := archive.Series{Bucket: to, Cluster: "old", Name: archive.Following}
-		for cut := range uint64(3) {
-			_, err := series.Commit(t.Context(), archive.Manifest{Cluster: "old", Format: cluster.BaseFormat, Cut: (cut + 1) * second}, second)
+		cutAt := func(seconds uint64) {
+			_, err := series.Commit(t.Context(), archive.Manifest{Cluster: "old", Format: cluster.BaseFormat, Cut: seconds * second}, second)
 			require.NoError(t, err)
+		}
+		for cut := range uint64(3) {
+			cutAt(cut + 1)
 		}
 		r := restorer{
 			RestoreConfig: RestoreConfig{From: to, Replaces: true, Say: func(string) {}}, cluster: restored,
-			plan: new(archive.Plan), origin: admin.Origin{Cluster: "old"}, lastCut: lastCut, began: time.Now(),
+			plan: new(archive.Plan), origin: admin.Origin{Cluster: "old"}, lastCut: story.lastSound, began: time.Now(),
 		}
-		require.Equal(t, isLeft, r.checkOldIsGone(t.Context()) == nil, lastCut)
+		require.NoError(t, r.checkOldIsGone(t.Context()), name)
+		if story.grows {
+			cutAt(4)
+		}
+		require.Equal(t, story.grows, r.checkOldIsGone(t.Context()) != nil, name)
 		r.noteReplaced(t.Context())
 		words, err := to.List(t.Context(), "old/follow/replaced-by")
 		require.NoError(t, err)
-		require.Equal(t, isLeft, len(words) > 0, lastCut)
+		require.Equal(t, story.grows, len(words) == 0, name)
 	}
 }
