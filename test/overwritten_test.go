@@ -2,13 +2,10 @@ package test
 
 import (
 	"errors"
-	"fmt"
 	"net/http"
 	"net/url"
-	"os/exec"
 	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -16,6 +13,7 @@ import (
 
 	"github.com/parcelwise/waybill/internal/control/admin"
 	"github.com/parcelwise/waybill/internal/control/backup/feed"
+	"github.com/parcelwise/waybill/internal/control/catalog/sealed"
 	"github.com/parcelwise/waybill/internal/engine/shard"
 	"github.com/parcelwise/waybill/internal/transport/peer"
 	"github.com/parcelwise/waybill/internal/verify/devcluster"
@@ -40,8 +38,9 @@ func TestRecoveryLeavesOutWhatAWitnessKnowsToBeOverwritten(t *testing.T) {
 func TestAWitnessKeepsItsWordThroughARestart(t *testing.T) { recoverBesideWitnesses(t, true) }
 
 func hasSavedTerm(node *devcluster.Node, term uint64) bool {
-	text, _ := exec.Command("gzip", "-dc", filepath.Join(node.Dir, "data", "witnessed-terms")).Output() // The file may not be there yet.
-	return strings.Contains(string(text), fmt.Sprintf(`"Term":%d`, term))
+	var saved map[uint32]shard.TermStarts
+	err := sealed.ReadJSON(filepath.Join(node.Dir, "data", "witnessed-terms"), &saved)
+	return err == nil && len(saved[0]) > 0 && saved[0][len(saved[0])-1].Term >= term
 }
 
 func recoverBesideWitnesses(t *testing.T, restartWitnesses bool) {
