@@ -158,6 +158,8 @@ func (c *replicaCheck) get(ctx context.Context, n *node, path string, query url.
 			return protojson.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(body, answer)
 		case response.StatusCode == http.StatusNotFound || response.StatusCode == http.StatusGone:
 			return nil
+		case response.StatusCode == http.StatusBadRequest:
+			return fmt.Errorf("%s of %s: %s", path, n.Name, body)
 		default:
 			err = errors.New(string(body))
 		}
