@@ -28,11 +28,6 @@ func (q queues) restartAll() {
 
 // leaveBehind stops n3, and lets write add an event to shard 0. The others then get holes in a record, and lose their long logs.
 func (q queues) leaveBehind(harmed string, write func() (key string)) {
-	q.stopWithOneBehind(harmed, write)
-	q.restartAll()
-}
-
-func (q queues) stopWithOneBehind(harmed string, write func() (key string)) {
 	require.NoError(q.t, q.Node("n3").Stop())
 	key, others := write(), []*devcluster.Node{q.Node("n1"), q.Node("n2")}
 	for _, node := range others {
@@ -45,6 +40,13 @@ func (q queues) stopWithOneBehind(harmed string, write func() (key string)) {
 		q.makeHolesIn(harmed, node, 0)
 		require.NoError(q.t, os.RemoveAll(filepath.Join(node.Dir, "data", "long-log")))
 	}
+	// They serve until they give their copies up, and n3 could meanwhile catch up from their shared logs.
+	for _, node := range others {
+		require.NoError(q.t, node.Restart())
+	}
+	q.awaitStatus("1 of 4 shards are damaged on n1,n2")
+	require.NoError(q.t, q.Node("n3").Restart())
+	require.NoError(q.t, q.Node("n3").WaitServing(q.t.Context()))
 }
 
 // recoverAllBut demands that a forced recovery gives up one record's event, and keeps all the others.
@@ -110,16 +112,10 @@ func TestARecoveryWaitsForASoundCopyThatIsTooOldToGiveEvents(t *testing.T) {
 	t.Parallel()
 	q := newQueues(t, buildCommit(t, releaseWithHoles))
 	q.Node("n1").Argv[0], q.Node("n2").Argv[0] = binary, binary
-	q.stopWithOneBehind("harmed/", func() string {
+	q.leaveBehind("harmed/", func() string {
 		q.add(queueKey(0, "later/"))
 		return queueKey(0, "later/")
 	})
-	// Had they heard of an old member, they would serve on.
-	require.NoError(t, q.Node("n1").Restart())
-	require.NoError(t, q.Node("n2").Restart())
-	q.awaitStatus("1 of 4 shards are damaged on n1,n2")
-	require.NoError(t, q.Node("n3").Restart())
-	require.NoError(t, q.Node("n3").WaitServing(t.Context()))
 	q.awaitStatus("1 of 4 shards are damaged on n1,n2")
 	begin(t, nil, "shard", "recover", "--accept-loss", "--addr", q.Addresses()[0]).fails("n3 may have events that shard 0 lacks here")
 	q.Node("n3").Argv[0] = binary
