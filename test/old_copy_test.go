@@ -1,6 +1,7 @@
 package test
 
 import (
+	"crypto/rand"
 	"fmt"
 	"net/url"
 	"os"
@@ -13,6 +14,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/parcelwise/waybill/client"
+	base "github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/control/catalog/sealed"
 	"github.com/parcelwise/waybill/internal/verify/devcluster"
 	"github.com/parcelwise/waybill/internal/verify/effort"
 )
@@ -104,13 +107,60 @@ func TestAnEventThatBothHaveShowsWhoseHistoryAnOldCopyHas(t *testing.T) {
 	require.Equal(t, texts, q.history(same))
 }
 
-func TestAFormerMemberFillsTheHolesOfThePresentOnes(t *testing.T) {
+// queuesBesideASpare leaves n4 empty.
+func queuesBesideASpare(t *testing.T, flags ...string) queues {
 	effort.SkipUnlessThorough(t)
-	c := start(t, devcluster.Config{Nodes: 4, Shards: queueShards})
+	c := start(t, devcluster.Config{Nodes: 4, Shards: queueShards, Flags: flags})
 	for shard := range queueShards {
 		begin(t, nil, "shard", "move", fmt.Sprint(shard), "--to", "n1,n2,n3", c.addr()).succeeds()
 	}
-	q, former, newest := queuesIn(c), c.Node("n3"), c.Node("n4")
+	return queuesIn(c)
+}
+
+// With two of its three seats lost, the catalog can't take back that n3 is gone.
+func TestANodeThatCountsAsGoneFillsHolesToo(t *testing.T) {
+	q := queuesBesideASpare(t, "--replace-after=6s")
+	n1 := q.Node("n1")
+	require.NoError(t, q.Node("n3").Stop())
+	q.await("n3 counts as gone", func() bool {
+		var saved base.Map
+		err := sealed.ReadJSON(filepath.Join(n1.Dir, "data", "catalog", "map"), &saved)
+		former, _ := saved.NodeNamed("n3")
+		return err == nil && former.Gone
+	})
+	q.makeHoles(n1, 0)
+	for _, node := range []*devcluster.Node{q.Node("n2"), q.Node("n4")} {
+		node.Kill()
+		require.NoError(t, node.Wipe())
+	}
+	q.restartAll()
+	q.awaitLogged(n1, "got a shard's missing events")
+}
+
+func TestACopyWithABadBlockAmongItsHeadsGivesEventsInDoubt(t *testing.T) {
+	q := newQueuesToFill(t)
+	n1, n3, state := q.Node("n1"), q.Node("n3"), rand.Text()
+	_, err := q.hub.Write(t.Context(), queueKey(0, "other/"), client.Set("state", state))
+	require.NoError(t, err)
+	q.addAndSave(queueKey(1, "later/"), q.Nodes()...)
+	for _, node := range q.Nodes() {
+		require.NoError(t, node.Stop())
+	}
+	q.makeHoles(n1, 0)
+	q.makeHoles(q.Node("n2"), 0)
+	q.spoilEvent(n3, state)
+	require.NoError(t, n3.Restart())
+	q.awaitLogged(n3, "a block of the store cannot be read")
+	require.NoError(t, n1.Restart())
+	require.NoError(t, q.Node("n2").Restart())
+	q.awaitStatus("no sound copy left, such as shard 0")
+	listing := fmt.Sprintf("shard 0: in doubt: key %q", queueKey(0, "harmed/"))
+	require.Contains(t, begin(t, nil, "shard", "recover", q.addr()).succeeds(), listing)
+}
+
+func TestAFormerMemberFillsTheHolesOfThePresentOnes(t *testing.T) {
+	q := queuesBesideASpare(t)
+	c, former, newest := q.cluster, q.Node("n3"), q.Node("n4")
 	require.NoError(t, former.Stop())
 	begin(t, nil, "shard", "move", "0", "--to", "n1,n2,n4", c.addr()).succeeds()
 	q.add(queueKey(0, "later/"))

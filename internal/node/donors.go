@@ -77,7 +77,7 @@ type filling struct {
 type donor struct {
 	node    cluster.Node
 	summary shard.Summary
-	// sharesLog is set if all that both it and this node's replica have applied is known to be the same.
+	// sharesLog is set if all that both it and this node's replica have applied is known to be the same, and it has lost no more than events.
 	sharesLog bool
 }
 
@@ -92,8 +92,8 @@ func (n *Node) newFilling(ctx context.Context, id uint32) (*filling, error) {
 	return f, nil
 }
 
-// meetAll asks the remaining nodes. A former member keeps its copy until an owner tells it that it was removed.
-func (f *filling) meetAll() { f.meetThose(func(node cluster.Node) bool { return !node.Gone }) }
+// meetAll asks the remaining nodes. A former member keeps its copy until an owner tells it that it was removed, even while the map calls it gone.
+func (f *filling) meetAll() { f.meetThose(func(cluster.Node) bool { return true }) }
 
 func (f *filling) meetThose(choose func(cluster.Node) bool) {
 	nodes := slices.DeleteFunc(slices.Clone(f.node.catalog.Map().Nodes), func(node cluster.Node) bool {
@@ -131,7 +131,7 @@ func (f *filling) meet(node cluster.Node) (_ *donor, hasLeader bool, _ error) {
 		return nil, false, err
 	}
 	shares, err := ask(f.ctx, f.node, func(c *core.Core) bool { return c.SharesHistory(&summary) })
-	return &donor{node, summary, shares}, reply.HasLeader, err
+	return &donor{node, summary, shares && !reply.Unsure}, reply.HasLeader, err
 }
 
 func (f *filling) ask(node cluster.Node, q fillQuery) (reply fillReply, summary shard.Summary, _ error) {

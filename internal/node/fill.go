@@ -37,7 +37,9 @@ type fillQuery struct {
 type fillReply struct {
 	Summary   []byte
 	HasLeader bool
-	Events    [][]byte
+	// Unsure is set if the copy may have lost heads, notes or deletions. It then tells no facts.
+	Unsure bool
+	Events [][]byte
 	historyFacts
 }
 
@@ -84,9 +86,10 @@ func (n *Node) answerFill(ctx context.Context, q *fillQuery) (reply fillReply, _
 		return reply, errOtherCluster
 	}
 	own, hasLeader, err := n.remainsOf(ctx, q.Shard)
-	if own == nil || !n.store.HasRemains(q.Shard) {
+	if own == nil {
 		return reply, err
 	}
+	reply.Unsure = !n.store.HasRemains(q.Shard)
 	if reply.Summary, reply.HasLeader = own.Encode().Data, hasLeader; q.Last == 0 {
 		return reply, nil
 	}
@@ -94,8 +97,10 @@ func (n *Node) answerFill(ctx context.Context, q *fillQuery) (reply fillReply, _
 	if err != nil {
 		return reply, err
 	}
-	if reply.historyFacts, err = n.factsOf(q, min(q.Moment, own.Moment())); err != nil {
-		return reply, err
+	if !reply.Unsure {
+		if reply.historyFacts, err = n.factsOf(q, min(q.Moment, own.Moment())); err != nil {
+			return reply, err
+		}
 	}
 	if after, _, err := n.remainsOf(ctx, q.Shard); after == nil || after.Replica != own.Replica || after.Applied != own.Applied {
 		return reply, errors.Join(errChanged, err)

@@ -7,6 +7,7 @@ import (
 	"github.com/parcelwise/waybill/internal/base/codec"
 	fields "github.com/parcelwise/waybill/internal/model/record"
 	"github.com/parcelwise/waybill/internal/storage/state"
+	"github.com/parcelwise/waybill/internal/storage/table"
 )
 
 // Copies of a shard may have different holes. So one that lacks only events can still give what it has to another.
@@ -28,6 +29,7 @@ func (fill Filler) fillHole(key, field []byte, h *hole, visit func(*stretch) err
 
 // RemainingEvents returns a page of consecutive events, which begins with the earliest from first to last that the shard has.
 // The shard may have holes. The page is empty if it has none of those events.
+// A shard without remains gives what it can still read, which may be events that had been deleted.
 func (s *Store) RemainingEvents(shard uint32, key, field string, first, last uint64) (events []*api.Event, _ error) {
 	for {
 		err := s.withRemainingHead(shard, key, func(r *reading, head []byte) (err error) {
@@ -52,7 +54,7 @@ func (s *Store) RemainingHistory(shard uint32, key, field string) (history field
 func (s *Store) withRemainingHead(shard uint32, key string, use func(r *reading, head []byte) error) (err error) {
 	h := headSearches.Get().(*headSearch)
 	defer h.end()
-	r, err := s.pinIf(tenancy.hasRemains, shard, func(v *view, slot slot) []*segment {
+	r, err := s.pinIf(func(tenancy) bool { return true }, shard, func(v *view, slot slot) []*segment {
 		h.point, h.store, h.active = point{slot, codec.View(key)}, s, s.active.Load()
 		return v.mayHave(nil, h.point)
 	})
@@ -61,10 +63,13 @@ func (s *Store) withRemainingHead(shard uint32, key string, use func(r *reading,
 	}
 	defer r.finish(&err)
 	head, err := h.search(&r, s.tables, shard, key)
-	if err != nil {
-		return err
+	if err == nil {
+		err = use(&r, head)
 	}
-	return use(&r, head)
+	if _, damaged := errors.AsType[*table.Damage](err); damaged && !r.hasRemains() {
+		return nil // The store knows that this shard is lost.
+	}
+	return err
 }
 
 func (r *reading) remainingEvents(head []byte, key, field string, first, last uint64) ([]*api.Event, error) {
@@ -73,7 +78,7 @@ func (r *reading) remainingEvents(head []byte, key, field string, first, last ui
 	for first, last = max(first, history.First), min(last, history.Length); first <= last; {
 		events, err := r.events(r.store.tables, key, field, first, min(last, first+api.MaxPageEvents-1))
 		var lacks state.Gap
-		if missing, ok := errors.AsType[*hole](err); ok && r.hasHoles {
+		if missing, ok := errors.AsType[*hole](err); ok && !r.isWhole() {
 			lacks = state.Gap{First: missing.first, Next: missing.last + 1}
 		} else if gap, ok := errors.AsType[*state.Gap](err); ok {
 			lacks = *gap

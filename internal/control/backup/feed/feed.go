@@ -100,7 +100,7 @@ const (
 )
 
 // AskOldEvents ends the refusal of a recovery that needs that choice.
-const AskOldEvents = "an old copy has the events in doubt, but nothing shows whether their histories were deleted and begun again since. " +
+const AskOldEvents = "an old or damaged copy has the events in doubt, but nothing shows whether their histories were deleted and begun again since. " +
 	"Give --old-events keep if clients never do that, or reuse the key of a record that has expired. Otherwise give --old-events drop"
 
 // ImageHead says which state of a shard a snapshot holds.
