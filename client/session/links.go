@@ -50,7 +50,7 @@ type Dial struct {
 	Lineage string
 	// Unrelated is set likewise, if the node says that its cluster has not replaced the one that was named.
 	Unrelated bool
-	// Source is set likewise, to the id of the cluster that the node's was restored from, or "".
+	// Source is set likewise, to what the node has told in api.SourceHeader.
 	Source string
 	// Known is the host's own. It has what Session.Cluster returned when the dial began.
 	Known string

@@ -205,7 +205,7 @@ func outboxFindsASmallerRestore(t *testing.T, r *rig) {
 	r.requireStored(parcel, "scanned", "scanned")
 }
 
-// outboxFindsASecondRestore first uses a file on a restore. It must follow another restore of the same cluster, but neither that cluster nor a rehearsal.
+// outboxFindsASecondRestore first uses a file on a restore. It must follow a later restore of the same cluster, but not that cluster, an earlier restore or a rehearsal.
 func outboxFindsASecondRestore(t *testing.T, r *rig) {
 	settings, _ := withOutbox(t)
 	var d *driver
@@ -218,14 +218,15 @@ func outboxFindsASecondRestore(t *testing.T, r *rig) {
 		number := d.put(parcel, "scanned")
 		return func() reply { return d.wait(number) }
 	}
-	first, second, rehearsal := startOtherCluster(t), startOtherCluster(t), startOtherCluster(t)
+	givenUp, first, second, rehearsal := startOtherCluster(t), startOtherCluster(t), startOtherCluster(t), startOtherCluster(t)
+	r.restoreInto(givenUp)
 	r.restoreInto(first)
 	r.restoreInto(second)
 	r.restoreInto(rehearsal, "--rehearsal")
 	r.giveAllAddressesTo(first)
 	requireApplied(t, put()(), collected(1)...)
 
-	for i, wrong := range []*devcluster.Node{rehearsal, r.cluster.Nodes()[0]} {
+	for i, wrong := range []*devcluster.Node{rehearsal, r.cluster.Nodes()[0], givenUp} {
 		requests := r.giveAllAddressesTo(wrong)
 		join := put()
 		require.Eventually(t, func() bool { return requests.Load() >= 9 }, patience/2, 10*time.Millisecond)

@@ -163,7 +163,12 @@ func (n *Node) IsUnrelatedTo(lineage string) bool {
 	return err == nil && n.Cluster() != "" && n.catalog.Map().IsUnrelatedTo(name)
 }
 
-// Source returns the id of the cluster whose place this one has taken by a restore, or "".
+// IsRestoredAfter reports whether this cluster is a later restore than the one whose Source is given.
+func (n *Node) IsRestoredAfter(source string) bool {
+	return n.Cluster() != "" && n.catalog.Map().IsRestoredAfter(source)
+}
+
+// Source says whose place this cluster has taken by a restore, and when. It is "" for any other.
 func (n *Node) Source() string {
 	if n.Cluster() == "" {
 		return ""

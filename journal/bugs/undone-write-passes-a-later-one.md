@@ -53,6 +53,8 @@ So the fix failed the bounds of `expired_test.go`, which were set anew for it. E
 Before that we tried a variant which cancelled only if a node had called the shard down, and tried the farewell again each minute. It kept within those four bounds, and exceeded two others.
 
 We first dropped the check's exception for a shard that is down altogether. Seed 2045 of the first two mixes then showed the second case below in a new form, so the exception stays for an older copy that has searched already.
+Beyond the 300 seeds that are played, the check still meets that case: in 3,000 seeds of each mix it fails at seed 936 of `copy late sleep forget restore old`, at 1216 of the mix with `forget`, `setback` and `dates`, and at 2767 of those with `tables fast`.
+In each, both copies run at once and the claims' shard has been down.
 
 ## What is left
 

@@ -2,7 +2,7 @@
 
 Both are an id. Once the client has followed a restore, an outbox keeps the first cluster's id too, and a plus sign between them.
 Nodes are asked whether they have replaced the first, since a second restore of one backup may not know of the other.
-If the first was itself restored, a slash and the id of its source come last, for the same reason.
+If the first was itself restored, a slash, the id of its source, a hyphen and the time of that restore come last, for the same reason.
 """
 
 import base64
@@ -22,7 +22,7 @@ def text_of(first: str, present: str, source: str) -> str:
 
 
 def ids_of(text: str) -> list[str]:
-    return re.split("[+/]", text)
+    return re.split("[+/]", re.sub("(/.*)-[0-9]+$", r"\1", text))
 
 
 def lineage_of(cluster: str) -> str:

@@ -2,7 +2,7 @@
 //
 // Both are an id. Once the client has followed a restore, an outbox keeps the first cluster's id too, and a plus sign between them.
 // Nodes are asked whether they have replaced the first, since a second restore of one backup may not know of the other.
-// If the first was itself restored, a slash and the id of its source come last, for the same reason.
+// If the first was itself restored, a slash, the id of its source, a hyphen and the time of that restore come last, for the same reason.
 
 import { hashOf } from "./machine/hash.js";
 
@@ -14,7 +14,7 @@ export function textOf(first: string, present: string, source: string): string {
   return text && isID(source) ? `${text}/${source}` : text;
 }
 
-export const idsOf = (text: string): string[] => text.split(/[+/]/);
+export const idsOf = (text: string): string[] => text.replace(/(\/.*)-\d+$/, "$1").split(/[+/]/);
 
 /** The lineage of a cluster before any recovery. */
 export function lineageOf(cluster: string): string {

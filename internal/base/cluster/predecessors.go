@@ -1,6 +1,10 @@
 package cluster
 
-import "slices"
+import (
+	"slices"
+	"strconv"
+	"strings"
+)
 
 // Predecessors are the clusters that a cluster has replaced, by one restore or several. An operator has accepted the
 // loss of their latest writes, so their ids can be settled here. Any other cluster's write may live on in that cluster.
@@ -26,12 +30,23 @@ func (m *Map) Replaced() Predecessors {
 	}
 }
 
-// Source returns the cluster whose backup has filled this one, or "". A rehearsal has none, as it has taken nobody's place.
+// Source returns the cluster whose backup has filled this one, a hyphen and the restore's fence, or "". A rehearsal has none, as it has taken nobody's place.
 func (m *Map) Source() string {
 	if m.Restore == nil || m.Restoring() || slices.Contains(m.Predecessors.Clusters, m.ID) {
 		return ""
 	}
-	return m.Restore.Source
+	return m.Restore.Source + "-" + strconv.FormatUint(m.Restore.Fence, 10)
+}
+
+// IsRestoredAfter reports whether this cluster has replaced another restore's source, and has done so later than that restore.
+// An earlier one may have been given up for it. The text is what the other's Source has returned.
+func (m *Map) IsRestoredAfter(source string) bool {
+	at := strings.LastIndexByte(source, '-')
+	fence, err := strconv.ParseUint(source[at+1:], 10, 64)
+	if at < 0 || err != nil || m.Source() == "" {
+		return false
+	}
+	return m.Restore.Fence > fence && m.Replaced().Lists(FirstLineage(source[:at]))
 }
 
 // With returns the list with one more cluster.

@@ -27,3 +27,18 @@ func TestOnlyASureStrangerIsUnrelated(t *testing.T) {
 	restoredRehearsal := &Map{ID: "d", Restore: restoredTwice.Restore, Predecessors: rehearsal.Predecessors}
 	require.False(t, restoredRehearsal.IsUnrelatedTo(name("a", 0)))
 }
+
+func TestOnlyALaterRestoreTakesAClientByItsSource(t *testing.T) {
+	restored := func(id string, fence uint64, replaced ...string) *Map {
+		return &Map{ID: id, Restore: &Restore{Source: replaced[0], Fence: fence}, Predecessors: Predecessors{Clusters: replaced}}
+	}
+	source := restored("b", 20, "a-1").Source()
+	require.True(t, restored("c", 30, "a-1").IsRestoredAfter(source))
+	require.False(t, restored("c", 10, "a-1").IsRestoredAfter(source), "an earlier restore")
+	require.False(t, restored("c", 30, "a-1", "c").IsRestoredAfter(source), "a rehearsal")
+	require.False(t, restored("c", 30, "x").IsRestoredAfter(source), "a stranger's restore")
+	require.False(t, (&Map{ID: "a-1"}).IsRestoredAfter(source), "the source itself")
+	for _, malformed := range []string{"", "5", "a", "a-"} {
+		require.False(t, restored("c", 30, "a").IsRestoredAfter(malformed))
+	}
+}

@@ -32,7 +32,7 @@ func (s *Server) isStranger(r *http.Request) bool {
 	// A client that has followed such a restore, or has begun on one, still knows the cluster that was backed up.
 	isUnrelated := func(id string) bool { return id == "" || s.unrelated(cluster.FirstLineage(id).String()) }
 	known, source, _ := strings.Cut(r.Header.Get(api.KnownHeader), "/")
-	if !isUnrelated(source) && source != s.backend.Cluster() { // The source itself was never this client's cluster.
+	if source != "" && s.isLater != nil && s.isLater(source) {
 		return false
 	}
 	first, restored, _ := strings.Cut(known, "+")

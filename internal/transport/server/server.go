@@ -61,8 +61,9 @@ type Config struct {
 	Lacks func(lineage string) bool
 	// IsUnrelatedTo, if set, reports whether a lineage is that of another cluster, which this one has not replaced by a restore.
 	IsUnrelatedTo func(lineage string) bool
-	// Source, if set, returns the id of the cluster whose place this one has taken by a restore, or "".
-	Source func() string
+	// Source, if set, says whose place this cluster has taken by a restore, and when. IsRestoredAfter is set with it, and takes another cluster's.
+	Source          func() string
+	IsRestoredAfter func(source string) bool
 	// News, if set, returns the changes of owner for the streams that ask for them: see news.go.
 	News func() *route.News
 	// Room, if set, says how much work may be open, where that is less than CallMemory allows: see quota.go.
@@ -102,6 +103,7 @@ type Server struct {
 	lacks      func(lineage string) bool
 	unrelated  func(lineage string) bool
 	source     func() string
+	isLater    func(source string) bool
 	news       func() *route.News
 	changes    Changes
 	list       List
@@ -153,6 +155,7 @@ func New(config Config) *Server {
 		lacks:          config.Lacks,
 		unrelated:      config.IsUnrelatedTo,
 		source:         config.Source,
+		isLater:        config.IsRestoredAfter,
 		news:           config.News,
 		changes:        config.Changes,
 		list:           config.List,
