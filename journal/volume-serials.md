@@ -6,7 +6,7 @@ But they looked only at the bytes. In a cloud, a snapshot is usually brought bac
 
 ## The rule
 
-The identity's file now lists the serials of the volumes that it was written to (`directory/volume_linux.go`). If the node finds it on volumes of which none is listed, the disk is suspect, just as a copy of its files is.
+The identity's file now lists the serials of the volumes that it was written to (`directory/volume_linux.go`). If the node finds it on volumes of which none is listed, and the machine's memory does not prove the start, the disk is suspect.
 
 | Then | Before |
 |---|---|
@@ -15,6 +15,9 @@ The identity's file now lists the serials of the volumes that it was written to 
 | `trust-disks` does not apply to that start. | It did. |
 
 If all voters answer, or statements stand in, nobody needs to act. So a volume that was only migrated costs nothing.
+
+At first such a disk counted in all ways as a copy of its files does. An independent test found two faults in that. A plain restart after a migration waited for a dead peer, though the machine's mark proved the disk.
+And a cluster that had moved to new volumes and new addresses never started, as the catalog's members waited for peers that only the catalog could find. The serial now has only the three effects above.
 
 **The serial is never evidence for a disk.** A volume can be reverted in place, and many show no serial, or one that names only their slot. So the three proofs stand for those, and their scripts in `test/known` still fail.
 An array of which only some members are new counts as the same volume. It needs no format: 1.4.0 ignores the list, and a file without one shows nothing.

@@ -42,6 +42,10 @@ The last point came from the first 400 fresh seeds with forks, of which four fai
 Each took itself for the only one that was behind, and a majority that is behind waits for an operator. In the fourth the witness had just owned up itself. Nothing was lost in any.
 At first a replica without a vote also counted as going on without a voter. In seed 15000000031000728 that kept a witness from saying anything, so only voters count now.
 
+**The first version let a copy's disk in,** in seed 6015000000032000178. The rule rests on a second disk that fails a mark. In that copy the second disk had given its word, but had not taken part itself, and had then restarted.
+The witness had counted that run as having taken part, but dropped that note with the old trail. So the real second disk found only idle runs against it, and heeded the copy. The note now outlasts restarts (`WithPartsIn`),
+and is made whenever a replica goes on, and not only when the first does. `TestRunThatAPeerReliedOnStillCountsAfterTheNext` and that seed show it.
+
 Each run notes the second point in the identity's file. The witness tells its part in one more mark at the end of the trail that it shows. That mark names no disk and no run, so 1.4.0 passes over it, and no format is needed.
 While only the absence of a third node keeps the two from deciding, the log and `status` say to bring that node back, and no longer advise at once to give a disk up.
 

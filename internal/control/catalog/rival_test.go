@@ -200,7 +200,7 @@ func TestRebuildOnAStaleNodeThrowsNobodyOut(t *testing.T) {
 	stale.stop()
 	stale.cfg.Join = rest[0].cfg.Listen
 	start(stale)
-	rest[0].gatherWithLoss(stale)
+	rest[0].gatherWithout([]string{"n1"}, stale) // Its map still has the node that was removed.
 	awaitCharter(charter, stale, rest[0], rest[1])
 	requireListed(append(rest, stale)...)
 }

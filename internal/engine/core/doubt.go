@@ -204,6 +204,10 @@ func (c *Core) tendDoubt() {
 	d := &c.doubt
 	unnoted, misses, skipping := false, false, []cluster.DiskID(nil)
 	for _, l := range c.lanes {
+		if l.shards.WentOn { // Its voters may have come up since the run first took part.
+			l.shards.WentOn = false
+			c.peers.Rely()
+		}
 		misses, l.shards.MissesVoter = misses || l.shards.MissesVoter, false
 		unnoted, skipping = unnoted || l.shards.Unnoted, append(skipping, l.shards.Skipping...)
 		for _, fork := range l.shards.Forks {

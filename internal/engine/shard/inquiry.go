@@ -90,7 +90,7 @@ func (q inquiry) verdict() verdict {
 	// A voter whose disk is gone is the one bad disk, unless something tells against ours too, or another's log was cut.
 	ours := func(m membership.Member) bool { return m.ID == q.state.Replica }
 	sound := func(m membership.Member) bool {
-		return q.spoke(m) && !q.words[m.ID.Node()].Cut || q.waived(m.ID.Node()) || ours(m) && !q.env.Identity.InDoubt
+		return q.spoke(m) && !q.words[m.ID.Node()].Cut || q.waived(m.ID.Node()) || ours(m) && !q.env.Identity.Suspect()
 	}
 	early, cut, stated := q.early(), q.cutWithUs(), q.onTrust(absent)
 	trusted := stated != nil

@@ -16,7 +16,7 @@ import (
 // So a majority must answer, and the setting must be on in the map of each voter that has.
 func (q inquiry) onTrust(absent []cluster.NodeID) map[cluster.NodeID]statement.Position {
 	id := q.env.Identity
-	if len(absent) == 0 || !q.env.Map.Trust.On || id.InDoubt || id.Cut || !q.hasMajorityPresent() || q.hasReadmitted() {
+	if len(absent) == 0 || !q.env.Map.Trust.On || id.Suspect() || id.Cut || !q.hasMajorityPresent() || q.hasReadmitted() {
 		return nil
 	}
 	objects := func(m membership.Member) bool {

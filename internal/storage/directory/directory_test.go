@@ -141,7 +141,7 @@ func TestRenamedDirectoryIsTrustedAndCopiedOneIsInDoubt(t *testing.T) {
 	require.False(t, moved.Copied, "a node has run here, so this may be the real directory")
 }
 
-func TestDirectoryOnAnotherVolumeIsInDoubt(t *testing.T) {
+func TestDirectoryOnAnotherVolumeIsNoticed(t *testing.T) {
 	for _, c := range []struct {
 		before, after []string
 		other         bool
@@ -153,9 +153,9 @@ func TestDirectoryOnAnotherVolumeIsInDoubt(t *testing.T) {
 		config.Volumes = func(string) []string { return c.before }
 		open(t, config)
 		config.Volumes = func(string) []string { return c.after }
-		for range 2 { // The doubt outlasts a restart.
+		for range 2 { // That outlasts a restart.
 			d := open(t, config)
-			require.Equal(t, []bool{c.other, c.other}, []bool{d.Identity.InDoubt, d.Identity.OtherVolume}, c)
+			require.Equal(t, []bool{false, c.other}, []bool{d.Identity.InDoubt, d.Identity.OtherVolume}, c)
 			require.NoError(t, d.SaveIdentity(*d.Identity))
 		}
 	}

@@ -64,7 +64,7 @@ func (d *Directory) loadIdentityFrom(path string) (*identity.Identity, error) {
 	origin, err := d.config.Origin(path)
 	saved.InDoubt = saved.InDoubt || origin != saved.Origin
 	if allDiffer(d.config.Volumes(path), saved.Volumes) {
-		saved.InDoubt, saved.OtherVolume = true, true
+		saved.OtherVolume = true
 	}
 	if path == d.path(dataName, identityName) {
 		d.Copied = origin != saved.Origin

@@ -29,4 +29,5 @@ func (id *Identity) Weigh(kept Mark, logEnd uint64) {
 	case kept.Position > logEnd:
 		id.InDoubt, id.Cut = true, true
 	}
+	id.SetSpared(id.Spared) // A volume that lives up to the mark was only migrated.
 }

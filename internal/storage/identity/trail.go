@@ -38,3 +38,15 @@ func ReadTrail(r *codec.Reader) (t Trail) {
 	}
 	return t
 }
+
+// WithPartsIn returns the trail, but with each idle run counted as having taken part if an earlier trail has it so.
+// A run that gave its word has helped others to go on, though its own disk never learns that.
+func (t Trail) WithPartsIn(earlier Trail) Trail {
+	t = slices.Clone(t)
+	for i, m := range t {
+		if j := slices.IndexFunc(earlier, func(e Mark) bool { return e.Boot == m.Boot && e.Disk != 0 }); m.Disk == 0 && j >= 0 {
+			t[i].Disk = earlier[j].Disk
+		}
+	}
+	return t
+}

@@ -76,6 +76,31 @@ func TestNewSerialsNeedNoOperator(t *testing.T) {
 	})
 }
 
+// The machine's memory shows that nothing is lost.
+func TestRestartOnAMigratedVolumeNeedsNoDeadPeer(t *testing.T) {
+	tell(t, 3, func(s script) {
+		a, b, c := s.cast()
+		wr := s.apply(a)
+		c.stop(powerCut)
+		b.disk.volume++
+		b.restart(killed, 0)
+		s.runFor(2 * time.Second)
+		s.insist(s.keys[0])
+		s.replays(b, wr)
+	})
+}
+
+// Nodes that have new addresses hear nobody until the catalog works, so its member must not wait for them.
+func TestNodeOnAnotherVolumeMayJoinTheCatalogUnheard(t *testing.T) {
+	tell(t, 3, func(s script) {
+		a, _, _ := s.cast()
+		s.cutPower()
+		a.disk.volume++
+		a.start()
+		s.until("it may", func() bool { return a.process.core.MayJoinCatalog() })
+	})
+}
+
 func init() {
 	plantedBugs = append(plantedBugs, plantedBug{
 		name: "reboot-on-another-volume-unseen", breaks: SameEntries, script: "TestVolumeFromASnapshotWaitsBesideAnEmptyFormerMember",

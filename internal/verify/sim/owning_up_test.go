@@ -85,7 +85,7 @@ func TestSeedsThatJudgedADiskWrongly(t *testing.T) {
 	for _, seed := range []uint64{11012482, 22001483, 22007010, 31000728} {
 		require.Nil(t, Run(MinorityAway+seed, nil).Failure)
 	}
-	for _, seed := range []uint64{31000018, 31000118, 31000136, 31000214} {
+	for _, seed := range []uint64{31000018, 31000118, 31000136, 31000214, 32000178} {
 		require.Nil(t, Run(ForkSeeds+MinorityAway+seed, nil).Failure)
 	}
 	for _, seed := range []uint64{24001303, 24001596, 24001863, 24001935} {

@@ -51,7 +51,7 @@ var plantedDiskBugs = []plantedBug{
 	{
 		name: "reboot-excuses-a-second-bad-disk", breaks: SameEntries, script: "TestEmptyDiskDoesNotSpeakForTheLostOne",
 		file: "engine/shard/inquiry.go",
-		old:  "ours(m) && !q.env.Identity.InDoubt", new: "ours(m)",
+		old:  "ours(m) && !q.env.Identity.Suspect()", new: "ours(m)",
 	},
 	{
 		name: "reboot-excuses-a-tombstone", breaks: OneOwner, script: "TestDiskGoesBackToAShardThatHasLeft",

@@ -6,7 +6,7 @@ var plantedTrustBugs = []plantedBug{
 	{
 		name: "trust-covers-an-old-copy", breaks: SameEntries, script: "TestTrustedDiskThatShowsItIsOldStillWaits",
 		file: "engine/shard/trust.go",
-		old:  "id.InDoubt || id.Cut ||", new: "id.Cut ||",
+		old:  "id.Suspect() || id.Cut ||", new: "id.Cut ||",
 	},
 	{
 		name: "trust-goes-by-its-own-map", breaks: SameEntries, script: "TestDiskFromATimeOfTrustIsNotTrustedLater",
