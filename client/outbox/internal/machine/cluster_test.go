@@ -44,8 +44,6 @@ type record struct {
 	place int
 	// outages has the shards that had been down under the lineage in which it applied.
 	outages []*shard
-	// searchedAt is when its stream had last been searched for in its shard.
-	searchedAt int64
 }
 
 type shard struct {
@@ -56,8 +54,6 @@ type shard struct {
 	// It has no owner until downUntil. Ids from before recovery number recovered are lost, as are those without a lineage below fence.
 	downUntil, fullUntil, fence int64
 	recovered                   int
-	// searched has the time of each stream's last search.
-	searched map[string]int64
 	// closedUntil is when it serves again, after a restore or a recovery.
 	closedUntil int64
 	// recoveredAt outlasts a restore, which gives each shard the latest of all.
@@ -248,7 +244,7 @@ func (c *cluster) write(id Item, w *scan) Answer {
 		r.answer = refusal(api.Cause_CONDITION_FAILED)
 		return s.add(r)
 	default:
-		c.applied, r.outages, r.searchedAt = c.applied+1, c.downSinceTheLoss(), s.searched[id.Client]
+		c.applied, r.outages = c.applied+1, c.downSinceTheLoss()
 		r.answer, r.scan, r.place, w.everApplied = Answer{Outcome: "APPLIED"}, w, c.applied, true
 		return s.add(r)
 	}
@@ -368,9 +364,6 @@ func (c *cluster) serve(call Call, scans []*scan) *Reply {
 		case Look:
 			s := c.shardOf(scans[i].key)
 			a := c.lookUp(s, id)
-			if id.Lineage == "" && !isAway(a) {
-				s.searched[id.Client] = c.now
-			}
 			if a.Cause == "LOST" && id.Lineage != "" && s.latest[id.Client] < id.Seq && s.orphaned < id.Seq {
 				a = refusal(api.Cause_NEVER_ARRIVED)
 			}

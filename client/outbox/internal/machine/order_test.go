@@ -31,11 +31,9 @@ func (w *world) checkOrderAcrossCopies() {
 			// The two share a shard only by a part, and the earlier one's home was recovered once both had applied.
 			home := w.shardOf(earlier.key)
 			undoneAlone := home != w.shardOf(s.key) && home.recoveredAt >= first.at
-			// The cancel that stands in for a farewell is made only in the later write's home.
-			cancelledElsewhere := (claimsDown || w.fencedFor > 0) && home != w.shardOf(s.key)
-			// Nor does it stop an older copy that runs at the same time, and has searched already.
-			searchedFirst := claimsDown && second.searchedAt != 0 && second.searchedAt <= first.at
-			if !claimedFirst && !farewellLost && !undoneAlone && !cancelledElsewhere && !searchedFirst {
+			// While shards are fenced, a cancel stands in for the farewell. It is made only in the later write's home.
+			fenced := w.fencedFor > 0 && home != w.shardOf(s.key)
+			if !claimedFirst && !farewellLost && !claimsDown && !undoneAlone && !fenced {
 				w.t.Fatalf("%s applied before %s, which an older copy of the file then sent", s.name, earlier.name)
 			}
 		}

@@ -351,19 +351,6 @@ var stories = []story{
 		w.sleep(minute)
 		w.newDevice(backup).open()
 	}, "APPLIED,EXPIRED APPLIED APPLIED"},
-	{"cancel-for-a-dead-shards-farewell", "A farewell's shard is dead, and the device is never opened again. The cancel stops the older copy.", func(w *world, d *device) {
-		key, claims := d.keyApartFromClaims()
-		d.scanOffline(key)
-		backup := d.copy()
-		w.drain(5 * second)
-		w.restore(0)
-		claims.downUntil = w.now + minute
-		d.open().scan(key)
-		w.drain(second)
-		d.close()
-		w.sleep(minute)
-		w.newDevice(backup).open()
-	}, "APPLIED,EXPIRED APPLIED"},
 	{"cancels-for-a-farewell-are-dropped", "A gateway drops that cancel. The write leaves after some tries.", func(w *world, d *device) {
 		key, claims := d.keyApartFromClaims()
 		d.scanOffline(key)

@@ -53,7 +53,7 @@ func newWorld(t testing.TB, seed uint64, shards int) *world {
 	w := &world{t: t, rand: rand.New(rand.NewPCG(seed, 1)), roundTrip: 30 * millisecond, maxInFlight: 1000, calls: map[string]int{}}
 	w.cluster = cluster{dates: newDates(shards), now: 1_800_000_000 * second, window: 15 * minute, keep: day, missed: map[*scan]bool{}}
 	for range shards {
-		w.shards = append(w.shards, &shard{latest: map[string]int64{}, byID: map[Item]int{}, searched: map[string]int64{}})
+		w.shards = append(w.shards, &shard{latest: map[string]int64{}, byID: map[Item]int{}})
 	}
 	return w
 }
