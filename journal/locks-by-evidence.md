@@ -101,3 +101,9 @@ It failed in 5 of 1,200 fresh seeds. Its bounds were not changed. Run one with `
 
 An independent reader of format 10 saw that the slots of trails shrank only when all were blank at once. On a busy shard, each new owner would then have read as many as the longest outage had needed.
 They now shrink from the end once most are blank.
+
+## What is left
+
+After those fixes, 5,000 fresh seeds with parts passed in format 9, and all but one of 5,000 in format 10. Seed 8109900000055003208 has not worked off its backlog 45 s after the faults.
+It shrinks the calls that an owner, a round and a route may hold to one or two each. Writes that wait for `after` then take those places, and about one write ends each second. No answer is wrong.
+We let deliveries pass the route's limit, so that the ends of locks could not be kept out. The seed still failed, and that change was dropped.
