@@ -97,7 +97,7 @@ It failed in 5 of 1,200 fresh seeds. Its bounds were not changed. Run one with `
 |---|---|
 | 99000851 | A bug: [two homes gave one name to their locks](bugs/two-homes-give-one-name.md). |
 | 99000494, 99000955 | The check was wrong. Twelve writes had the same seq, and it took the first that was made for the oldest. It now ranks them as the rules do. |
-| 99000830, 99000987 | The check was wrong. A slow node sent the client away, which then rested for a second. It now tries another node at once, as the manual says. |
+| 99000830, 99000987 | The check was wrong. A slow node sent the client away, which then rested for a second. It now tries another node at once, as the manual says. Our first change did that after any `NO_OWNER`, and a second reader showed that it then missed a planted fault. It now does so once, for a node that the run has slowed. |
 
 An independent reader of format 10 saw that the slots of trails shrank only when all were blank at once. On a busy shard, each new owner would then have read as many as the longest outage had needed.
 They now shrink from the end once most are blank.

@@ -56,3 +56,28 @@ func TestABackupThatMakesACutDuringARestoreStopsItAndGetsNoWord(t *testing.T) {
 		require.Equal(t, story.grows, len(words) == 0, name)
 	}
 }
+
+func TestNoWordIsLeftForABackupThatMayBeBetweenItsCuts(t *testing.T) {
+	restored := nodeThatAnswers(t, func(string) any { return admin.Whereabouts{Protocol: peer.Protocol, Cluster: "abc123"} })
+	now := time.Now()
+	for name, ages := range map[string][]time.Duration{"it makes cuts seldom": {2 * time.Hour, time.Hour}, "nothing shows how often it does": {time.Hour}} {
+		to, err := bucket.Open(t.TempDir())
+		require.NoError(t, err)
+		var said string
+		r := restorer{
+			RestoreConfig: RestoreConfig{From: to, Replaces: true, Say: func(line string) { said += line }}, cluster: restored,
+			plan: new(archive.Plan), origin: admin.Origin{Cluster: "old"}, began: now,
+		}
+		series := archive.Series{Bucket: to, Cluster: "old", Name: archive.Following}
+		for _, age := range ages {
+			r.lastCut = uint64(now.Add(-age).UnixMicro())
+			_, err := series.Commit(t.Context(), archive.Manifest{Cluster: "old", Format: cluster.BaseFormat, Cut: r.lastCut}, 1)
+			require.NoError(t, err)
+		}
+		r.noteReplaced(t.Context())
+		words, err := to.List(t.Context(), "old/follow/replaced-by")
+		require.NoError(t, err)
+		require.Empty(t, words, name)
+		require.Contains(t, said, "not yet overdue", name)
+	}
+}

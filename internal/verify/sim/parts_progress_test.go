@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -131,6 +132,11 @@ func byAge(a, b *write) int {
 	return cmp.Or(cmp.Compare(a.request.Seq, b.request.Seq), cmp.Compare(api.HashOf(a.request.Client), api.HashOf(b.request.Client)))
 }
 
+// isSlowed reports whether the run has given a machine a slower disk than some other, or a late link.
+func (r *race) isSlowed(m *machine) bool {
+	return slices.ContainsFunc(r.machines, func(other *machine) bool { return other.diskDelay < m.diskDelay || r.network[m.id][other.id].late > 0 })
+}
+
 func (r *race) shuffledKeys() []string {
 	keys := slices.Clone(r.keys)
 	r.dice.Shuffle(len(keys), func(i, j int) { keys[i], keys[j] = keys[j], keys[i] })
@@ -152,9 +158,10 @@ func (r *race) keepWriting(keys []string, made func(*write)) {
 	r.keys = all
 	made(wr)
 	var send func()
+	var slow *machine
 	send = func() {
 		m, answered := r.anyMember(), false
-		if m.process == nil {
+		if m.process == nil || m == slow {
 			send()
 			return
 		}
@@ -172,8 +179,9 @@ func (r *race) keepWriting(keys []string, made func(*write)) {
 		r.submit(m, wr.copy(), wr, func(response *api.Response) {
 			answered = true
 			switch answer := response.GetAnswer(); {
-			case answer.Cause == api.Cause_NO_OWNER && !slices.Contains(r.owners, nil):
-				r.after(5*time.Millisecond, send) // A slow node has sent the client away, and the libraries then try another.
+			case slow == nil && strings.Contains(answer.Reason, "much slower than the others") && r.isSlowed(m):
+				slow = m
+				r.after(0, send) // The libraries try another node at once, but only the first time.
 			case answer.Outcome == api.Outcome_UNKNOWN:
 				r.after(r.dice.between(retryGap/4, retryGap), send)
 			default:
