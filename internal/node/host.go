@@ -34,7 +34,7 @@ type host struct {
 	lastTurn time.Duration
 	// inLanes is how long the present round's lanes have run, without the waits for a worker to start.
 	inLanes time.Duration
-	cold     coldSpells
+	cold    coldSpells
 
 	outgoing []outgoing
 	// senders are the workers' goroutines again, with their own memory of how long a run takes.
