@@ -141,6 +141,9 @@ func (s *Session) isNext(w *Call) bool {
 		w.rest()
 	case w.Kind == Cancel && w.hasWantedPredecessor():
 		s.sendAt(w, s.now+shortPause)
+	case w.isWrite() && w.Attempts > 0 && p != nil && p.link != nil && w.lane.first.link == nil:
+		// Its predecessor can only be waiting at the owner. Such runs would take turns at the budget with the first write, which alone earns any.
+		w.behind = true
 	case w.Kind == Cancel, p == nil, p.link != nil && w.lane.first.Write.Client == w.client(s.stamper.identity):
 		return true
 	case w.state == active && p.state == abandoned && s.stamper.farAhead(p.Write.Seq, s.now):

@@ -232,3 +232,24 @@ func TestAShardWhoseOwnerHasNoRoomIsSentLess(t *testing.T) {
 	h.answer(link, 58, nil)
 	require.Equal(t, 50, h.calls.inFlight(), "all of that shard's writes have been sent")
 }
+
+func TestNoResendGoesWhileTheFirstOfItsLaneWaitsForOne(t *testing.T) {
+	h := newHubOfTwo(t)
+	link := h.links[0]
+	h.write(0, 4)
+	refuse := func(w *Call, cause api.Cause, wait time.Duration) {
+		r := api.Refusal(cause, "").Response()
+		r.Tag, r.RetryAfterMicros = w.Request.Tag, uint32(wait.Microseconds())
+		h.Received(h.now, link, r)
+	}
+	first := link.out.first
+	last := first.lane.last
+	refuse(first, api.Cause_TIMED_OUT, 100*time.Millisecond)
+	refuse(last, api.Cause_WAITING, 10*time.Millisecond)
+	h.Tick(h.now + 50*time.Millisecond)
+	require.Nil(t, last.link, "it could only wait at the owner, and would take the budget that the first needs")
+
+	h.Tick(h.now + 100*time.Millisecond)
+	h.answer(link, 4, nil)
+	require.Zero(t, h.calls.inFlight())
+}
