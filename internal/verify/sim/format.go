@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -36,6 +37,7 @@ func (s *shape) foundingFormats() cluster.Formats {
 	if s.format == newestFormat || s.format == upgradedFormat && s.clusterID != "" {
 		format = cluster.NewestFormat
 	}
+	format = min(format, cmp.Or(s.lastFormat, format))
 	if s.draft {
 		format = cluster.Format10
 	}

@@ -76,6 +76,8 @@ type shape struct {
 	darkFor time.Duration
 	// parts is for the seeds that have WithParts added, and draft for those with InDraftFormat.
 	parts, draft bool
+	// lastFormat takes the place of the newest, for a story of a rule that later formats lack.
+	lastFormat cluster.Format
 	// strict is for StrictSeeds.
 	strict bool
 	// format says whether the cluster uses the newest format, and from when.
