@@ -24,7 +24,8 @@ Meanwhile the node is ready, and `may-stop` lets the next one restart. But `stat
 
 **Cost.** Holes stay until the shard's last member is upgraded, even where an old node has a sound copy. If most copies of a shard are harmed, it then stops until one more is mended. A harmed node asks its old fellows for their reports twice a second.
 A read that meets a hole meanwhile restarts that node's engine, once for each shard. A checkpoint looks up each of its shards once more.
-The store's marking does not count a harmed shard's events as live, so their files are swept more often until it is mended. To count them was tried, and let the missing events hide as many erased ones.
+The files of a harmed shard are copied whenever the node's erasures fall due. At first the store took all their events for garbage, and an independent test saw it rewrite 259 MB four times a minute (`harmed-copy-is-swept-again-and-again`).
+To count those events as live was tried, and let the missing ones hide as many erased ones. So they now count only in the estimate of room.
 
 **Tests.** On real nodes, `TestAnUpgradeSetsNoHarmedNodeAside`, in which each node has the only sound copy of some shard, `TestAHarmedOwnerThatMustSendACopyIsMendedAtOnce`, `TestALoneReplicaWithHolesStopsAndIsRecovered`
-and `TestNoLossIsOfferedWithoutNamingDataThatWasSetAside`. `TestAShardWithHolesCanStayInUseUntilItIsGivenUp` in `store`.
+and `TestNoLossIsOfferedWithoutNamingDataThatWasSetAside`. `TestAShardWithHolesCanStayInUseUntilItIsGivenUp` and `TestTheEventsOfAShardThatStaysInUseAreNoGarbage` in `store`.

@@ -230,12 +230,16 @@ func (v *view) treeWithin(wanted span) []*segment {
 // mark counts the live events of the survey's event files.
 func (r *rewrite) mark() error {
 	// Some files may lack events of a lost shard. To count those could hide as many dead events of other shards.
-	sound := r.live.wholeSlots()
+	// The samples of one that stays in use with holes do count. Its files are then swept for an erasure, but not again and again for room.
+	sound, harmed := r.live.wholeSlots(), r.live.view.slotsOf(tenancy.isInUseWithHoles)
 	r.marked = make(map[*segment]liveEvents, len(r.files))
 	return r.eachLivePointer(r.files, func(record *point, s *stretch, file *segment) error {
 		if anyBetween(sound, record.slot, record.slot) {
 			live := r.marked[file]
 			r.marked[file] = liveEvents{live.count + int(s.count), live.samples | file.samplesOf(record, s)}
+		} else if anyBetween(harmed, record.slot, record.slot) {
+			live := r.marked[file]
+			r.marked[file] = liveEvents{live.count, live.samples | file.samplesOf(record, s)}
 		}
 		return nil
 	})

@@ -79,7 +79,7 @@ func (s *Store) IsWhole(shard uint32) bool { return s.current().shards[shard].is
 // InUseWithHoles returns in order the shards that are known to have holes, and have not been given up.
 func (s *Store) InUseWithHoles() (shards []uint32) {
 	for shard, t := range s.current().shards {
-		if t.hasHoles && !t.awaitsReplacement() {
+		if t.isInUseWithHoles() {
 			shards = append(shards, shard)
 		}
 	}

@@ -93,6 +93,24 @@ func TestAShardWithHolesCanStayInUseUntilItIsGivenUp(t *testing.T) {
 	require.Equal(t, []uint32{1}, d.reopen(disk))
 }
 
+func TestTheEventsOfAShardThatStaysInUseAreNoGarbage(t *testing.T) {
+	t.Parallel()
+	d, _ := spoiltDepot(t)
+	d.onHoles = func(uint32, bool) {}
+	require.NoError(t, d.Scrub())
+	d.erase(6)
+	d.save()
+	for more := true; more; {
+		var err error
+		more, err = d.Tidy()
+		require.NoError(t, err)
+		for _, file := range d.view.files {
+			require.Less(t, file.deadShare, 0.3)
+		}
+	}
+	require.NotZero(t, d.Tidied().Sweeps, "the erased events must still go")
+}
+
 func TestAReadThatMeetsAHoleCostsOnlyItsShard(t *testing.T) {
 	t.Parallel()
 	d, disk := spoiltDepot(t)

@@ -39,6 +39,8 @@ func (t tenancy) isWhole() bool { return !t.lost && !t.hasHoles }
 
 func (t tenancy) awaitsReplacement() bool { return t.lost || t.givenUp }
 
+func (t tenancy) isInUseWithHoles() bool { return t.hasHoles && !t.awaitsReplacement() }
+
 func (t tenancy) isReadable() bool { return !t.lost }
 
 func (t tenancy) with(summary state.Summary) tenancy {
