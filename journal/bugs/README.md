@@ -9,23 +9,18 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [cold-page-reads-every-table](cold-page-reads-every-table.md)
 - [dead-joiners-and-one-death](dead-joiners-and-one-death.md)
 - [early-removal-spoils-the-old-disk](early-removal-spoils-the-old-disk.md)
-- [full-damaged-disk-stops-a-shard](full-damaged-disk-stops-a-shard.md)
 - [hot-shard-has-no-machine-with-room](hot-shard-has-no-machine-with-room.md)
 - [id-reused-on-another-shard](id-reused-on-another-shard.md)
 - [idle-node-feeds-its-ballast-to-a-writer](idle-node-feeds-its-ballast-to-a-writer.md)
 - [late-owner-still-tells-its-time](late-owner-still-tells-its-time.md)
 - [lost-nodes-started-on-fast-clocks](lost-nodes-started-on-fast-clocks.md)
-- [mending-sets-old-nodes-aside](mending-sets-old-nodes-aside.md)
 - [moving-load-overtakes-after-an-outage](moving-load-overtakes-after-an-outage.md)
-- [outbox-shuns-a-second-restore](outbox-shuns-a-second-restore.md)
 - [overload-loses-goodput](overload-loses-goodput.md)
 - [ownerless-shard-puts-off-deadlines](ownerless-shard-puts-off-deadlines.md)
 - [paced-median-is-late](paced-median-is-late.md)
 - [reboot-during-rebuild-stops-shards](reboot-during-rebuild-stops-shards.md)
 - [reboot-without-a-region-sinks-the-rate](reboot-without-a-region-sinks-the-rate.md)
-- [recovered-gap-stops-an-import](recovered-gap-stops-an-import.md)
 - [recovery-on-mended-clocks](recovery-on-mended-clocks.md)
-- [restart-on-tmpfs-takes-the-reserve](restart-on-tmpfs-takes-the-reserve.md)
 - [restore-of-mended-clocks](restore-of-mended-clocks.md)
 - [restore-on-slow-clocks](restore-on-slow-clocks.md)
 - [restored-old-outbox-misses-a-second-id](restored-old-outbox-misses-a-second-id.md)
@@ -46,8 +41,6 @@ Older bugs are in [the journal's index](../README.md#bugs).
 
 ## Fixed in part
 
-- [accepted-loss-cuts-off-nodes](accepted-loss-cuts-off-nodes.md)
-- [answer-shows-under-another-key](answer-shows-under-another-key.md)
 - [burst-livelocks-a-hot-part](burst-livelocks-a-hot-part.md)
 - [burst-passes-the-reserve](burst-passes-the-reserve.md)
 - [catalog-forgets-an-edit](catalog-forgets-an-edit.md)
@@ -87,7 +80,6 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [outbox-stops-on-long-results](outbox-stops-on-long-results.md)
 - [overload-leaves-requests-unanswered](overload-leaves-requests-unanswered.md)
 - [recovery-applies-a-refused-write](recovery-applies-a-refused-write.md)
-- [recovery-passes-over-a-sound-copy](recovery-passes-over-a-sound-copy.md)
 - [rehearsed-disk-overrules-sound-nodes](rehearsed-disk-overrules-sound-nodes.md)
 - [restore-takes-a-rehearsals-revocations](restore-takes-a-rehearsals-revocations.md)
 - [retired-key-expires-an-absent-write](retired-key-expires-an-absent-write.md)
@@ -115,6 +107,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 
 - [absence-counts-a-pause](absence-counts-a-pause.md)
 - [absent-node-misses-a-jump](absent-node-misses-a-jump.md)
+- [accepted-loss-cuts-off-nodes](accepted-loss-cuts-off-nodes.md)
 - [accepted-loss-goes-unlisted](accepted-loss-goes-unlisted.md)
 - [accepted-loss-starts-later](accepted-loss-starts-later.md)
 - [accusation-outlives-its-copy](accusation-outlives-its-copy.md)
@@ -124,6 +117,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [all-at-once-deadlocks](all-at-once-deadlocks.md)
 - [all-clear-on-two-seats](all-clear-on-two-seats.md)
 - [all-suspended-then-restarted](all-suspended-then-restarted.md)
+- [answer-shows-under-another-key](answer-shows-under-another-key.md)
 - [applied-write-exits-1](applied-write-exits-1.md)
 - [applied-write-reported-invalid](applied-write-reported-invalid.md)
 - [archived-backup-bars-new-ones](archived-backup-bars-new-ones.md)
@@ -304,6 +298,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [founders-spelt-otherwise](founders-spelt-otherwise.md)
 - [four-replicas-lose-a-zone](four-replicas-lose-a-zone.md)
 - [full-bench-holds-live-shard](full-bench-holds-live-shard.md)
+- [full-damaged-disk-stops-a-shard](full-damaged-disk-stops-a-shard.md)
 - [full-disk-wedges-outbox](full-disk-wedges-outbox.md)
 - [full-disk-wedges-sqlite-outbox](full-disk-wedges-sqlite-outbox.md)
 - [full-node-never-applies-its-last-entries](full-node-never-applies-its-last-entries.md)
@@ -433,6 +428,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [lone-witness-ages-an-id](lone-witness-ages-an-id.md)
 - [lone-witness-ages-an-id-later](lone-witness-ages-an-id-later.md)
 - [lone-witness-hides-a-lag](lone-witness-hides-a-lag.md)
+- [long-backlog-cuts-a-farewell](long-backlog-cuts-a-farewell.md)
 - [long-log-gives-way-in-vain](long-log-gives-way-in-vain.md)
 - [long-pause-stops-a-minority](long-pause-stops-a-minority.md)
 - [long-paused-node-passes-for-dead](long-paused-node-passes-for-dead.md)
@@ -452,6 +448,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [mended-clock-refuses-all-tokens](mended-clock-refuses-all-tokens.md)
 - [mended-clocks-refuse-new-tokens](mended-clocks-refuse-new-tokens.md)
 - [mended-slow-clocks-erase-records](mended-slow-clocks-erase-records.md)
+- [mending-sets-old-nodes-aside](mending-sets-old-nodes-aside.md)
 - [merge-after-a-drain-fills-the-disk](merge-after-a-drain-fills-the-disk.md)
 - [merge-of-hot-heads-comes-in-bursts](merge-of-hot-heads-comes-in-bursts.md)
 - [merge-starves-a-small-node](merge-starves-a-small-node.md)
@@ -555,6 +552,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [outbox-reissues-a-persons-cancel](outbox-reissues-a-persons-cancel.md)
 - [outbox-rests-after-an-outage](outbox-rests-after-an-outage.md)
 - [outbox-room-leaks](outbox-room-leaks.md)
+- [outbox-shuns-a-second-restore](outbox-shuns-a-second-restore.md)
 - [outbox-waits-for-one-shard](outbox-waits-for-one-shard.md)
 - [outbox-write-superseded](outbox-write-superseded.md)
 - [overlooked-stall-hides-a-spell](overlooked-stall-hides-a-spell.md)
@@ -620,6 +618,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [recover-gives-up-after-its-rebuild](recover-gives-up-after-its-rebuild.md)
 - [recover-misses-a-moved-seat](recover-misses-a-moved-seat.md)
 - [recover-revives-unlisted-shards](recover-revives-unlisted-shards.md)
+- [recovered-gap-stops-an-import](recovered-gap-stops-an-import.md)
 - [recovery-changes-a-result](recovery-changes-a-result.md)
 - [recovery-drops-a-write-it-holds](recovery-drops-a-write-it-holds.md)
 - [recovery-drops-outbox-write](recovery-drops-outbox-write.md)
@@ -630,6 +629,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [recovery-names-too-late-a-time](recovery-names-too-late-a-time.md)
 - [recovery-of-a-retired-cluster-fails](recovery-of-a-retired-cluster-fails.md)
 - [recovery-on-one-slow-clock](recovery-on-one-slow-clock.md)
+- [recovery-passes-over-a-sound-copy](recovery-passes-over-a-sound-copy.md)
 - [recovery-passes-over-a-stuck-move](recovery-passes-over-a-stuck-move.md)
 - [recovery-refuses-an-applied-write](recovery-refuses-an-applied-write.md)
 - [recovery-takes-one-harmed-copy](recovery-takes-one-harmed-copy.md)
@@ -680,6 +680,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [replacement-leaves-out-the-log](replacement-leaves-out-the-log.md)
 - [reprinted-records-hide-a-delete](reprinted-records-hide-a-delete.md)
 - [restart-on-slow-clocks-erases-records](restart-on-slow-clocks-erases-records.md)
+- [restart-on-tmpfs-takes-the-reserve](restart-on-tmpfs-takes-the-reserve.md)
 - [restarted-outrun-replica-names-no-wait](restarted-outrun-replica-names-no-wait.md)
 - [restarted-witness-is-ignored](restarted-witness-is-ignored.md)
 - [restarted-witness-tells-no-jump](restarted-witness-tells-no-jump.md)
@@ -704,6 +705,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [restore-returns-before-ready](restore-returns-before-ready.md)
 - [restore-revives-revoked-tokens](restore-revives-revoked-tokens.md)
 - [restore-revokes-its-own-token](restore-revokes-its-own-token.md)
+- [restore-uses-up-the-farewells](restore-uses-up-the-farewells.md)
 - [restore-uses-up-the-time-to-live](restore-uses-up-the-time-to-live.md)
 - [restore-waits-for-hours-in-a-long-window](restore-waits-for-hours-in-a-long-window.md)
 - [restore-waits-for-the-whole-reserve](restore-waits-for-the-whole-reserve.md)
@@ -820,6 +822,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [stranger-answers-for-dead-node](stranger-answers-for-dead-node.md)
 - [stranger-ends-last-copy](stranger-ends-last-copy.md)
 - [stranger-refuses-for-good](stranger-refuses-for-good.md)
+- [strangers-flood-the-catalogs-ports](strangers-flood-the-catalogs-ports.md)
 - [stray-map-far-ahead](stray-map-far-ahead.md)
 - [stuck-node-keeps-its-batches](stuck-node-keeps-its-batches.md)
 - [stuck-node-never-replaced](stuck-node-never-replaced.md)
