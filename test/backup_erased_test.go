@@ -3,10 +3,10 @@ package test
 import (
 	"bytes"
 	"crypto/rand"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
-	"net/http"
 	"testing"
 	"time"
 

@@ -77,6 +77,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [old-outbox-backup](old-outbox-backup.md)
 - [one-token-stops-follow-ups](one-token-stops-follow-ups.md)
 - [outbox-goes-back-in-time](outbox-goes-back-in-time.md)
+- [outbox-goes-back-to-a-given-up-restore](outbox-goes-back-to-a-given-up-restore.md)
 - [outbox-stops-on-long-results](outbox-stops-on-long-results.md)
 - [overload-leaves-requests-unanswered](overload-leaves-requests-unanswered.md)
 - [recovery-applies-a-refused-write](recovery-applies-a-refused-write.md)
