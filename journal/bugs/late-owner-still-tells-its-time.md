@@ -1,6 +1,6 @@
 # late-owner-still-tells-its-time
 
-**State.** Fixed.
+**State.** Fixed for the window. The `now` itself can still be seconds old.
 
 **Found by** an independent test of the fixes of time.
 
@@ -23,4 +23,4 @@ To tell the whole estimate was the other way. A client's next write would then w
 
 **Cost.** With a window of under 150 s, a write whose id is from such a `now` waits at the late owner for the part beyond the grace. With the default window nothing changes, and a late owner's `now` may still be some seconds old.
 
-**Test.** `TestAnIdFromALateOwnersTimeHasItsWholeWindow` in `internal/verify/sim`. It replaces a script that demanded a `now` under a second old in a window of 15 minutes. That script would still fail: it measured the lag, and the new test measures the promise.
+**Test.** `TestAnIdFromALateOwnersTimeHasItsWholeWindow` in `internal/verify/sim`. `test/known/late-owner-still-tells-its-time` demands a `now` under a second old in a window of 15 minutes, and is expected to fail.
