@@ -85,6 +85,21 @@ All 20 runs ended with no operator. They had 167 reboots, 136 of them while the 
 
 A copy begins anew when a node that it needs reboots. In a first trial with 100 kB/s and a reboot every 9 s, no copy ended in three minutes, though the shards served. The runs above had less data and twice the rate.
 
+## Seeds after the later fixes
+
+These ran with format 10 as the newest, at the commit "identity: keep the note of a run that gave its word, and trust a proven volume". Each family had four blocks of 290, from 33,000,000 past its first seed and then at each thousand. None gave a wrong answer.
+
+| Family | Seeds | Failed |
+|---|--:|---|
+| A minority away | 1,160 | 15000000033000280 |
+| The same, with forks | 1,160 | None |
+| Forks | 1,160 | 6005000000033002024 |
+
+Both still fail, and we only read their stories. In the first, three of seven keepers had lost their disks and a fourth died before the change had ended, so no link could open after a reboot. [That wait is known](statements.md#what-it-costs).
+In the second, two real disks took themselves for behind a copy's, by the table's older rows, and the simulated operator does not let those do without each other. We did not check whether the longer memory of runs that gave their word brought that about.
+
+Seed 15000000011012661 now has another history, and passes. The check of time that it failed is unchanged, and so is the engine's wait.
+
 ## Two faults that still need a person
 
 **All power fails, and one machine stays off.** The two histories of [statements.md](statements.md#what-must-still-wait) stand. [A volume's serial](volume-serials.md#it-cant-end-the-two-waits-that-are-left) does not tell them apart.

@@ -16,8 +16,8 @@ The identity's file now lists the serials of the volumes that it was written to 
 
 If all voters answer, or statements stand in, nobody needs to act. So a volume that was only migrated costs nothing.
 
-At first such a disk counted in all ways as a copy of its files does. An independent test found two faults in that. A plain restart after a migration waited for a dead peer, though the machine's mark proved the disk.
-And a cluster that had moved to new volumes and new addresses never started, as the catalog's members waited for peers that only the catalog could find. The serial now has only the three effects above.
+At first such a disk counted in all ways as a copy of its files does. An independent test found a fault in that: a plain restart after a migration waited for a dead peer, though the machine's mark proved the disk.
+The serial now has only the three effects above. A volume that is migrated under a running node is still suspect at its first reboot, unless the node has been restarted since.
 
 **The serial is never evidence for a disk.** A volume can be reverted in place, and many show no serial, or one that names only their slot. So the three proofs stand for those, and their scripts in `test/known` still fail.
 An array of which only some members are new counts as the same volume. It needs no format: 1.4.0 ignores the list, and a file without one shows nothing.

@@ -90,7 +90,7 @@ func TestRestartOnAMigratedVolumeNeedsNoDeadPeer(t *testing.T) {
 	})
 }
 
-// Nodes that have new addresses hear nobody until the catalog works, so its member must not wait for them.
+// A new serial alone must not hold the catalog's member back any more than a reboot does.
 func TestNodeOnAnotherVolumeMayJoinTheCatalogUnheard(t *testing.T) {
 	tell(t, 3, func(s script) {
 		a, _, _ := s.cast()
