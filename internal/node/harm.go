@@ -155,8 +155,7 @@ func (v *memberVersions) learn(ctx context.Context, n *Node, members map[uint32]
 	wanted := map[cluster.NodeID]bool{}
 	for _, nodes := range members {
 		for _, node := range nodes {
-			old, answered := v.old[node]
-			wanted[node] = old || !answered
+			wanted[node] = true // Even one that was upgraded may have gone back.
 		}
 	}
 	var mu sync.Mutex
