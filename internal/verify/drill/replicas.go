@@ -27,6 +27,9 @@ import (
 
 const historiesAtOnce, readsAtOnce = 200, 8
 
+// provenStaleness is the max_stale from which a replica answers even the first read itself.
+const provenStaleness = 6 * time.Second
+
 type replicaCheck struct {
 	*prober
 	// began is after the last write.
@@ -38,6 +41,9 @@ type replicaCheck struct {
 func (p *prober) checkReplicas(ctx context.Context) error {
 	c, holders := &replicaCheck{prober: p, began: time.Now()}, make([][]string, p.Shards)
 	if err := p.awaitEveryShard(ctx, func(s admin.Shard) bool { holders[s.Shard] = s.Replicas; return s.Owner != "" }); err != nil {
+		return err
+	}
+	if err := sleep.For(ctx, provenStaleness-time.Since(c.began)); err != nil {
 		return err
 	}
 	group, ctx := errgroup.WithContext(ctx)
