@@ -67,13 +67,17 @@ func (q queues) makeHoles(node *devcluster.Node, shards ...uint32) {
 }
 
 func (q queues) makeHolesIn(name string, node *devcluster.Node, shards ...uint32) {
+	q.makeHolesAt(name, 1, node, shards...)
+}
+
+func (q queues) makeHolesAt(name string, position uint64, node *devcluster.Node, shards ...uint32) {
 	require.NoError(q.t, node.Stop())
 	for _, shard := range shards {
 		s, _, err := store.Open(store.Config{Dir: filepath.Join(node.Dir, "data", "store"), Simulation: &store.Simulation{Pack: 4096, FanIn: 8}})
 		require.NoError(q.t, err)
 		taken := false
 		require.NoError(q.t, s.MakeHolesAt(shard, func(key string, first uint64) bool {
-			chosen := strings.HasPrefix(key, name) && first == 1
+			chosen := strings.HasPrefix(key, name) && first == position
 			taken = taken || chosen
 			return chosen
 		}))

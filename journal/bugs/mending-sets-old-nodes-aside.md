@@ -22,7 +22,7 @@ Meanwhile the node is ready, and `may-stop` lets the next one restart. But `stat
 | Wait for the whole cluster, and then restart the harmed nodes | They would all restart at once, and stop their sound shards too. |
 | Count a member that has never answered as old | A dead node would keep a shard from being mended just when it has fewest copies. Such a member gets 8 s. |
 
-**Cost.** Holes stay until the shard's last member is upgraded, even where an old node has a sound copy. If most copies of a shard are harmed, it then stops until one more is mended. A harmed node asks its old fellows for their reports twice a second.
+**Cost.** Holes stay until the shard's last member is upgraded, even where an old node has a sound copy. If most copies of a shard are harmed, it then stops until one more is mended. A harmed node asks its fellows for their reports twice a second.
 A read that meets a hole meanwhile restarts that node's engine, once for each shard. A checkpoint looks up each of its shards once more.
 The files of a harmed shard are copied whenever the node's erasures fall due. At first the store took all their events for garbage, and an independent test saw it rewrite 259 MB four times a minute (`harmed-copy-is-swept-again-and-again`).
 To count those events as live was tried, and let the missing ones hide as many erased ones. So they now count only in the estimate of room.

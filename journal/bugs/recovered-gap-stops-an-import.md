@@ -15,4 +15,4 @@ We thought that this needed format 10. But followers only store effects, and 1.4
 
 **Cost.** Nothing for a history without gaps.
 
-**Tests.** `TestAHistoryWithLostEventsIsExportedAndImported` on real nodes, and `TestGapsSurviveSplitsAndTrims` in `model/record`.
+**Tests.** `TestTheGapThatARecoveryLeavesIsExportedFromABackupAndImported` and `TestAHistoryWithLostEventsIsExportedAndImported` on real nodes, and `TestGapsSurviveSplitsAndTrims` in `model/record`.

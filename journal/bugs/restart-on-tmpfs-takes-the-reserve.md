@@ -13,4 +13,4 @@ The script that first showed the bug then left 2,896 kB free of 2,930.
 
 **Cost.** One truncation at each start of the catalog's member.
 
-**Test.** `TestAStartLeavesNoHoleInTheDatabase` in `control/catalog/member`.
+**Tests.** `TestRestartsOnATmpfsLeaveTheReserve` on real nodes, and `TestAStartLeavesNoHoleInTheDatabase` in `control/catalog/member`.

@@ -20,8 +20,10 @@ That also mends a shard whose copies all have such blocks, and saves the rest of
 and says from when writes may be missing. The damaged copies may still have most of those writes. To join them, a store would have to remember the range of keys that it has lost, through all later merges, and take those rows from a copy that has applied exactly as much.
 That was not built. To take the rows from the old copy instead would mix two moments, and could apply a retry or a follow-up twice.
 
-The same holds for the events that a snapshot has left in the tree, as an independent test showed (`copied-events-are-not-holes`). Those are all the events of a small shard, and the first 4 MiB of each staged run of a large one, after any move, refill or restore.
+The same holds for the events that a snapshot has left in the tree, as an independent test showed ([its page](copied-events-are-not-holes.md)). Those are all the events of a small shard, and the first 4 MiB of each staged run of a large one, after any move, refill or restore.
 They share their packs with pointers and cuts, so a bad one is more than a hole. To put all of them in event files would give each small shard files of its own, which the staging avoids on purpose. That was not tried.
+
+Version 1.4.0 knows nothing of such shards, and merges past their bad blocks. If a node goes back to it while one is damaged, and is upgraded again, the shard still counts as one with holes. That was seen only by reading.
 
 **Cost.** One round trip for each hole. While a shard with a bad event file waits to be mended, its node gains an event file with each checkpoint, and erases nothing from those of an unfinished merge.
 

@@ -124,6 +124,7 @@ func TestADamagedPatchCostsTheShardsOfItsFile(t *testing.T) {
 	s, checkpoint := mustOpen(t, depotConfig(disk))
 	defer s.Close()
 	require.Empty(t, s.view.soundSlots())
+	require.NoError(t, s.Scrub(), "the node would restart for ever")
 	tidyFully(t, s)
 	for _, summary := range checkpoint.Summaries {
 		require.NoError(t, s.Replace([]state.Replacement{{Summary: summary}}))
