@@ -102,7 +102,9 @@ func (o *outlier) judge(now, span time.Duration, own Pace, condition Condition, 
 	// Where the cause is known, a smaller lag is proof enough.
 	byRivals := toBlame && robbed && own.delay() > usual+usual/4
 	lagging := o.lagging.weigh(peers.able && (byDisk || byRounds || byRivals), span, max(timeout.Lag, lagSamples*usual))
-	if o.overrun = lagging && o.slow() && byRounds && !byDisk; o.overrun {
+	// Rivals that leave a node next to nothing make its syncs late too, and keep it from catching up. It can't even pass calls on.
+	choked := robbed && own.Round >= timeout.Heartbeat && lags(own.Round, usual)
+	if o.overrun = lagging && o.slow() && (byRounds && !byDisk || choked); o.overrun {
 		o.unwantedUntil = now + timeout.Lag
 	}
 	outdone := o.outdone.weigh(o.slow() && peers.able && peers.delay() > o.delay, span, timeout.Lag)

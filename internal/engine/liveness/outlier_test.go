@@ -162,3 +162,14 @@ func TestAHotShardDoesNotPassRoundItsReplicas(t *testing.T) {
 	behind.Prolonged = 40 * ms
 	require.False(t, new(judged).run(time.Minute, behind, peers), "its rounds are long because it works off a backlog")
 }
+
+func TestANodeThatRivalsLeaveNothingSendsItsClientsAway(t *testing.T) {
+	starved := Pace{Round: 500 * ms, Sync: 2 * time.Second, Taken: 99}
+	node := new(judged)
+	require.True(t, node.run(3*timeout.Lag, starved, sound))
+	require.True(t, node.overrun, "though its syncs are late too")
+
+	starved.Round = 2 * sound.Round
+	node.run(timeout.Lag, starved, sound)
+	require.False(t, node.overrun, "it can pass calls on")
+}
