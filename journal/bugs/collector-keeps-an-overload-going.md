@@ -22,4 +22,7 @@ Three nodes with 2 million parcels shared six crowded cores, and were offered 75
 
 **What is left.** [A later run of five minutes](../aged-heap.md#five-minutes) kept up with 100,000 a second, but no overload came before it. So recovery from an overload has not been shown at full size. A node whose live heap outgrows that reserve too will collapse in the same way. It needs a larger `--memory`.
 
+We later tried to show that on a small scale, and could not. Three nodes of one core and `--memory 256MiB` took 14,000 aged writes a second, and the generator was paused for 5 s to make a backlog.
+With 1.2 million parcels they had worked it off 10 s later, and each was collected five times in 35 s. With 600,000, on cores that other work shared, they also caught up, but fell behind again for 20 s, while one node was collected four times a second. They came back by themselves.
+
 **Tests.** `TestACrampedHeapHasTheReserveUntilItCanDoWithout` in `node`, and `TestLoansForAllTracksMakeNoCopyOfTheTapes` in `longlog`. Only `bench/aged` shows the collapse itself.

@@ -1,6 +1,6 @@
 # hot-shard-has-no-machine-with-room
 
-**State.** Open. No answer is wrong.
+**State.** Fixed in part. No answer is wrong.
 
 **Found by** [the second of two runs on 120 machines of two cores](../fleet-after-the-mends.md).
 
@@ -22,4 +22,9 @@ The first run's machines had more room, and it ended before the merge. Its longe
 On one machine, three nodes shared two cores with 24 spinning programs, under `bench --rate 1000 --hot-rate 8000 --hot-direct --hot-writers 900 --secure`.
 The first run's build applied 7,826 and 2,105 hot writes a second, and the second run's build 5,492 in the one run whose total we kept. So both builds can sink, and those runs are too few to rank them.
 
-**To try.** [Relays](../fleet-in-turn.md#three-designs) take a quarter of the hot owner's packets away. A node could refuse to take back a shard that it has just failed to carry.
+**The cause that we missed.** In the backlog those owners admitted 16 to 50 calls a round, as admission had not found the rounds' overhead in time. Each write also cost its own packets, and a ping, however far behind the owner was.
+
+**Fix.** Admission takes the host's word for that overhead. The Go library gathers the writes that follow a late one, pings a busy node less, and sends less to a shard that refuses it.
+[The design's page](../room-for-a-hot-owner.md) has each change's gain and cost. An owner whose packets alone take more than its machine has can still pass 10 s.
+
+**Tests.** `bench/hot-owner` shows it on real processes. `TestAnOverheadThatTheHostSeesIsAllowedForAtOnce`, `TestABusyOwnerThatFallsBehindGetsFewerPackets` and `TestAShardWhoseOwnerHasNoRoomIsSentLess` each fail without their fix.

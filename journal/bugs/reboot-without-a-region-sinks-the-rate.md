@@ -13,7 +13,7 @@ It then sank to 81,000, and stayed there for 50 s, until the run cut all power. 
 2. **No shard moves before the last has caught up.** All shards take turns in one line (`core/fetch.go`), so they end together. And a shard goes only to a node that is ready as a whole (`isFit` in `shard/preference.go`).
 3. **The third region seldom helps.** It has every entry. But a node outside the owner zones gets a shard only from an owner that calls itself slow, and an owner that lost half of its processors did not do so in two runs. Its load probably excused it (`loadExplainsLag`).
 
-**Test.** `bench/relief` shows it on real processes. The patch has two stories for the simulator, with four planted bugs.
+**Test.** `bench/relief` shows it on real processes. `test/known/reboot-without-a-region-sinks-the-rate` shows the second cause in the simulator, and is expected to fail. The patch has two stories for the simulator, with four planted bugs.
 
 ## On one machine
 

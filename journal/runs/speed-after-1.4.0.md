@@ -108,6 +108,10 @@ The first machine ran 74f15a09 and the second 82ab68fc, each in turn with 1.4.0.
 The third row repeats the first, whose host withheld 3%. The calm spell offers nearly twice the rate, and only the last drill found room in it. That one passed, as a drill without a scenario only holds waits to 10 s. The others were inconclusive.
 The faults come a few seconds apart, so the node that had the long pause or the second kill owned over 900 shards, where its share is 667. The wait of 1.58 s may be a regression. It is one sample, and we did not trace it.
 
+Later runs on quiet machines found no sign of one, but did not repeat that very case. With `--faults kill --duration 15s`, in turn, the first kill cost 1.4.0 0.25, 0.24 and 0.24 s, and the new build 0.23, 0.25 and 0.23.
+A second kill of the same node cost 0.39, 0.48 and 0.35 s against 0.32 each time. With the command above, 1.4.0's second kill cost 1.04 and 0.65 s, and its long pause 2.11 and 2.33 s. So that kill varies widely in 1.4.0 too.
+We lost the ten other runs of that command, six of them the new build's, by giving them too little time on hosts that mostly withheld much.
+
 ### Other loads
 
 Each is one run on the first machine.
