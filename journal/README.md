@@ -120,6 +120,7 @@ It tells how things stood when it was written. The [docs](../docs) say what is t
 | [The keepers during a repair](keepers-during-a-repair.md) | When the keepers may change, and statements about replaced disks |
 | [Time that counts](time-that-counts.md) | When a shard's odometer stands still |
 | [Volumes' serials](volume-serials.md) | A witness outside the disk, and why it can't end the two waits after ordinary faults |
+| [Room for a hot owner](room-for-a-hot-owner.md) | Why a hot shard's owners refused writes that they could have decided |
 | [Format 10](format-10.md) | The draft that the fixes after 1.4.0 share |
 | [Format 9](format-9.md) | One gate for all that 1.3.0 would not understand, and a switch while it is a draft |
 | [Placement](placement.md) | Where replicas go |

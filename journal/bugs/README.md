@@ -7,12 +7,11 @@ Older bugs are in [the journal's index](../README.md#bugs).
 
 - [busy-scanners-catch-up-late](busy-scanners-catch-up-late.md)
 - [cold-page-reads-every-table](cold-page-reads-every-table.md)
+- [copied-events-are-not-holes](copied-events-are-not-holes.md)
 - [dead-joiners-and-one-death](dead-joiners-and-one-death.md)
 - [early-removal-spoils-the-old-disk](early-removal-spoils-the-old-disk.md)
-- [hot-shard-has-no-machine-with-room](hot-shard-has-no-machine-with-room.md)
 - [id-reused-on-another-shard](id-reused-on-another-shard.md)
 - [idle-node-feeds-its-ballast-to-a-writer](idle-node-feeds-its-ballast-to-a-writer.md)
-- [late-owner-still-tells-its-time](late-owner-still-tells-its-time.md)
 - [lost-nodes-started-on-fast-clocks](lost-nodes-started-on-fast-clocks.md)
 - [moving-load-overtakes-after-an-outage](moving-load-overtakes-after-an-outage.md)
 - [overload-loses-goodput](overload-loses-goodput.md)
@@ -29,8 +28,6 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [slow-heir-puts-off-deadlines](slow-heir-puts-off-deadlines.md)
 - [slow-link-puts-off-deadlines](slow-link-puts-off-deadlines.md)
 - [small-log-overtakes-a-quick-consumer](small-log-overtakes-a-quick-consumer.md)
-- [stalled-shard-puts-off-cuts](stalled-shard-puts-off-cuts.md)
-- [starved-node-holds-writes](starved-node-holds-writes.md)
 - [starved-nodes-start-slowly](starved-nodes-start-slowly.md)
 - [sweep-misses-limits](sweep-misses-limits.md)
 - [thin-route-is-braided](thin-route-is-braided.md)
@@ -58,9 +55,11 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [fast-time-hides-a-sent-write](fast-time-hides-a-sent-write.md)
 - [follow-ups-of-a-part-cross](follow-ups-of-a-part-cross.md)
 - [full-links-cost-leases](full-links-cost-leases.md)
+- [hot-shard-has-no-machine-with-room](hot-shard-has-no-machine-with-room.md)
 - [hot-shard-passes-round-its-replicas](hot-shard-passes-round-its-replicas.md)
 - [image-of-many-erasures-passes-the-budget](image-of-many-erasures-passes-the-budget.md)
 - [init-returns-before-health](init-returns-before-health.md)
+- [late-owner-still-tells-its-time](late-owner-still-tells-its-time.md)
 - [long-dead-node-stops-a-refill](long-dead-node-stops-a-refill.md)
 - [long-history-keeps-its-room](long-history-keeps-its-room.md)
 - [look-up-drops-the-parts-results](look-up-drops-the-parts-results.md)
@@ -97,6 +96,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [slow-syncs-pass-ten-seconds](slow-syncs-pass-ten-seconds.md)
 - [snapshots-depose-their-sender](snapshots-depose-their-sender.md)
 - [sound-replica-too-far-behind](sound-replica-too-far-behind.md)
+- [stalled-shard-puts-off-cuts](stalled-shard-puts-off-cuts.md)
 - [starting-node-trusts-own-clock](starting-node-trusts-own-clock.md)
 - [token-ends-mid-queue-loses-write](token-ends-mid-queue-loses-write.md)
 - [token-returns-after-a-long-outage](token-returns-after-a-long-outage.md)
@@ -154,6 +154,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [chart-refuses-its-services-name](chart-refuses-its-services-name.md)
 - [chart-takes-what-cannot-work](chart-takes-what-cannot-work.md)
 - [check-creates-a-record](check-creates-a-record.md)
+- [client-crawls-after-an-overload](client-crawls-after-an-overload.md)
 - [client-stays-on-cut-off-node](client-stays-on-cut-off-node.md)
 - [client-stays-on-refusing-node](client-stays-on-refusing-node.md)
 - [client-stays-on-stuck-node](client-stays-on-stuck-node.md)
@@ -812,6 +813,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [start-forgets-a-jump](start-forgets-a-jump.md)
 - [starting-nodes-prove-a-lead](starting-nodes-prove-a-lead.md)
 - [starved-hot-owner-passes-for-busy](starved-hot-owner-passes-for-busy.md)
+- [starved-node-holds-writes](starved-node-holds-writes.md)
 - [starved-node-waits-though-it-could-run](starved-node-waits-though-it-could-run.md)
 - [status-advises-no-rebuild](status-advises-no-rebuild.md)
 - [status-says-being-restored](status-says-being-restored.md)
