@@ -3,6 +3,8 @@
 We ran the fleet twice. **The promise of 10 s held through both faults in the first run, and failed in the second**, on slower machines and during a merge.
 A sinking shard no longer takes the fleet with it. No answer was wrong, and every write was read back. The backup's lag missed its 10 s in both runs.
 
+[A third run](room-for-a-hot-owner.md#the-fleets-answer) followed further mends.
+
 ## The first question
 
 [The last run](fleet-in-turn.md) broke the promise of 10 s for 2.5 million writes, when the hottest counter's owner was paused and a zone was then cut off.

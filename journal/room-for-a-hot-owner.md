@@ -68,3 +68,36 @@ These are runs of `bench/trial` for 8 s, in turn. A first round is left out, as 
 
 One machine has neither 119 peers nor hosts that withhold half of a machine. **Do these changes keep the 10 s on 120 machines, under the load and faults of [the last two runs](fleet-after-the-mends.md)?**
 The smallest cluster that can say is the same 155 machines.
+
+## The fleet's answer
+
+We ran it once, on commit 747a0b69 with the patch that follows single writes. **No write waited over 4.7 s. The backup's lag passed its 10 s for four seconds, at the zone's cut.**
+The load, its seed and its faults were those of the second run, and the nodes' merges again fell into the faults.
+
+| | Must reach | The second run | This run |
+|---|--:|--:|--:|
+| The longest wait at the pause, and at the waking | 10 s; the aim is 2 | 13.9 and 12.5 s | 1.8 and 0.6 s |
+| The same at the zone's cut, and at its return | 10 s; the aim is 2 | 85 and 46 s | 4.7 and 3.1 s |
+| The longest wait in the calm part of 605 s | 10 s | 13.0 s | 1.6 s |
+| Writes that waited over 10 s | none | 342,253 | none |
+| Of [178,733,766 writes](runs/fleet/mended-3/audit.txt): never read back, refused for good, or answered wrongly | none | none | none |
+| The backup's lag in the median second, and at worst | 10 s | 4 and 44 s | 2.9 and **12.5 s** |
+| The backup's check | ends | sound, 91 GB | sound, 86 GB |
+| p50 and p99 in the calm part | p99 40 ms | 36 and 680 ms | 18 and **79 ms** |
+
+| Withheld by the hosts in the calm part | Least | Median | 90th | Most |
+|---|--:|--:|--:|--:|
+| Storage machines | 1% | 5% | 9% | 61% |
+| Load machines | 1% | 3% | 9% | 16% |
+
+**These hosts were kinder, so one run does not prove the changes.** The second run's withheld 11% from the median storage machine. Here they withheld 12, 4 and 8% from the hottest shard's three, where one had lost half.
+The nearest comparison is the hot owner in the faults, with 23% withheld, 5% idle and a merge under way. [It decided 8,000 writes a second and refused none](runs/fleet/mended-3/hot-replicas.csv), with a limit of about 500 a round.
+In the second run that owner had about 19% withheld and 3% idle, and its limit fell to 16. But no backlog lasted here, so the fleet has not tried the way back from one.
+
+The load machines had four cores as before, and none was under 37% idle. The clocks lay within 61 ms of each other, and the audit allowed each 50 ms either way. A rehearsal ran on one machine.
+[The run's folder](runs/fleet/mended-3) has each second and each machine, and [where the time went](runs/fleet/mended-3/phases.md). A typical write spent 21% of its wait computing, 34% in transit, 6% on disk and 30% waiting for rounds, much as before.
+
+### The backup
+
+Its first copy was complete at second 75, where the second run's was at 33. From then on no entry passed for a leap, and the lag in the calm part was 6.6 s at most.
+At the zone's cut [one pass took 6.9 s](runs/fleet/mended-3/passes.txt), and still lacked nine shards. The next took 3 s, and each cut took a second more to save. We did not trace why those nine were late. One shard was then given a new image.

@@ -111,6 +111,7 @@ The faults come a few seconds apart, so the node that had the long pause or the 
 Later runs on quiet machines found no sign of one, but did not repeat that very case. With `--faults kill --duration 15s`, in turn, the first kill cost 1.4.0 0.25, 0.24 and 0.24 s, and the new build 0.23, 0.25 and 0.23.
 A second kill of the same node cost 0.39, 0.48 and 0.35 s against 0.32 each time. With the command above, 1.4.0's second kill cost 1.04 and 0.65 s, and its long pause 2.11 and 2.33 s. So that kill varies widely in 1.4.0 too.
 We lost the ten other runs of that command, six of them the new build's, by giving them too little time on hosts that mostly withheld much.
+One more run of the new build, on a quiet machine, had time for three faults only: 0.27 s for the kill, 1.24 s for the short pause, and **2.24 s** for the long one.
 
 ### Other loads
 
