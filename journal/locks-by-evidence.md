@@ -75,9 +75,8 @@ All of these are from a machine that other work kept busy, so they are rough.
 | `parts-on-slow-disks`, with the pause | 13.4 s | 7.9, 8.4 and 8.8 s |
 | `burst-livelocks-a-hot-part`, writes a second before and 40 s after | 43, and 4 or 5 | 41, and 35 |
 
-**With default settings we have not shown that a hot part gets back four fifths of its rate.** The nodes then pace their rounds by how busy their processors are, and other work had those.
-Two runs took 75 and 86 writes a second before the burst. The four spans of 10 s after it had 63, 38, 145 and 50, and 174, 149, 92 and 45. Both backlogs shrank.
-Two earlier runs, in which writes were not yet told when to come back, fell from 192 to 61 and from 349 to 43, and had begun to fall before the burst. A quiet machine takes about 2,000 a second, and must settle this.
+**With default settings, a hot part gets its rate back.** On a quiet machine at 2640ec35, `burst-livelocks-a-hot-part` found rates of 703, 674 and 694 writes a second, with one thread for each node.
+From 30 to 40 s after a burst of 15,000, they were 620, 650 and 710, and the backlogs were shrinking. Earlier runs on a busy machine had varied too much to show that.
 
 **What it costs.** These are three alternating runs of `bench/parts` for 4 s, with 1,000 clients, three nodes on three shared cores, and data in memory.
 
@@ -87,7 +86,7 @@ Two earlier runs, in which writes were not yet told when to come back, fell from
 | With a part | 13,200; 16,200; 15,400 | 15,100; 12,800; 11,600 |
 
 Plain writes can't be told apart. Writes with a part may have lost up to a quarter, though the spread is as large. Each now logs [a note of its id](bugs/part-id-looks-unapplied.md), and its home encodes the request once.
-The 50,000 a second on 12 cores were not measured again.
+[On a quiet machine](runs/after-the-speed-work.md#what-the-fixes-cost) they lose nothing.
 
 ## The seeds that failed the check of progress
 
@@ -107,3 +106,6 @@ They now shrink from the end once most are blank.
 After those fixes, 5,000 fresh seeds with parts passed in format 9, and all but one of 5,000 in format 10. Seed 8109900000055003208 has not worked off its backlog 45 s after the faults.
 It shrinks the calls that an owner, a round and a route may hold to one or two each. Writes that wait for `after` then take those places, and about one write ends each second. No answer is wrong.
 We let deliveries pass the route's limit, so that the ends of locks could not be kept out. The seed still failed, and that change was dropped.
+
+The check of progress fails one of 20,000 fresh seeds, 78013200. After a node's death, a new owner whose disk takes half a second for each use needs 7 s to take its first commit of a part.
+By reading, it loads its locks, its follow-ups, their receipts and the record one after another, and the bound counts only commits. No fix was tried.

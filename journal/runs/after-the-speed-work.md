@@ -24,6 +24,19 @@ No real Kafka broker could be had.
 They also read the tests that had changed, and found five weaker. The check of progress and a test of restores were made as strict again. Raised bounds of the outbox's model were undone, together with the fix that had needed them.
 The simulator's check of the odometer is stricter than it was at 4012cf4a. Unlike that of 1.4.0, it excuses the pauses that the manual names.
 
+## What the fixes cost
+
+Each line has three runs of d1df6ef1 and of 2640ec35, in turn, with release builds on a machine of 32 cores. The host withheld 71 and 21 s in the first pair, and under 4 s in the other runs. No answer was wrong.
+
+| Load | 1.4.0 | With the fixes |
+|---|---|---|
+| `bench/trial 330000 45s`: µs of processor time for a write | 30.0, 29.7, 29.4 | 28.8, 28.0, 28.5 |
+| The same: p99 in ms | 898, 36.5, 36.1 | 37.1, 30.3, 33.5 |
+| `bench/parts -shape with -clients 3000`: writes a second | 73,348, 73,911, 74,578 | 75,982, 77,899, 73,408 |
+| `bench/ways -only '^go/flood/0s/100$'`: writes a second | 141,560, 136,606, 141,579 | 140,222, 136,812, 140,833 |
+
+So [the slower flood of one Go client](speed-after-1.4.0.md#what-it-costs-elsewhere) did not show again. These runs are in format 9, and use the default gathering delay.
+
 ## Leads that nobody has followed
 
 - One of 1,000 shards put its deadlines off by 4.55 s. A node was killed a second after another had restarted, while shards moved.
