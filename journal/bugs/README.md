@@ -162,6 +162,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [clients-stay-on-retired-cluster](clients-stay-on-retired-cluster.md)
 - [close-in-handler-hangs-python](close-in-handler-hangs-python.md)
 - [close-in-handler-loses-python-put](close-in-handler-loses-python-put.md)
+- [closed-old-cluster-serves-after-restarts](closed-old-cluster-serves-after-restarts.md)
 - [cold-copies-crawl](cold-copies-crawl.md)
 - [cold-start-on-fast-clocks](cold-start-on-fast-clocks.md)
 - [cold-start-on-slow-clocks](cold-start-on-slow-clocks.md)
@@ -197,6 +198,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [cut-off-node-tells-an-old-time](cut-off-node-tells-an-old-time.md)
 - [damage-and-rollback-lose-a-write](damage-and-rollback-lose-a-write.md)
 - [damaged-backup-hides-sound-one](damaged-backup-hides-sound-one.md)
+- [damaged-last-cut-stops-a-restore](damaged-last-cut-stops-a-restore.md)
 - [damaged-linked-backup-is-passed-over](damaged-linked-backup-is-passed-over.md)
 - [dark-zone-holds-typescript](dark-zone-holds-typescript.md)
 - [dated-append-erases-early](dated-append-erases-early.md)
@@ -340,6 +342,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [half-sent-backlog-expires](half-sent-backlog-expires.md)
 - [half-written-token-ends-follower](half-written-token-ends-follower.md)
 - [halted-node-says-retired](halted-node-says-retired.md)
+- [harmed-copy-is-swept-again-and-again](harmed-copy-is-swept-again-and-again.md)
 - [healed-cut-ends-a-lag-unseen](healed-cut-ends-a-lag-unseen.md)
 - [healthy-while-fenced](healthy-while-fenced.md)
 - [heavy-loss-is-not-braided](heavy-loss-is-not-braided.md)
@@ -455,6 +458,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [merge-of-hot-heads-comes-in-bursts](merge-of-hot-heads-comes-in-bursts.md)
 - [merge-starves-a-small-node](merge-starves-a-small-node.md)
 - [merge-waits-until-the-disk-is-full](merge-waits-until-the-disk-is-full.md)
+- [migrated-volume-stops-a-restart](migrated-volume-stops-a-restart.md)
 - [minority-waits-after-an-outage](minority-waits-after-an-outage.md)
 - [missed-end-of-a-tie-puts-off-deadlines](missed-end-of-a-tie-puts-off-deadlines.md)
 - [mixed-writes-swap-in-a-cut](mixed-writes-swap-in-a-cut.md)
@@ -634,6 +638,8 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [recovery-passes-over-a-sound-copy](recovery-passes-over-a-sound-copy.md)
 - [recovery-passes-over-a-stuck-move](recovery-passes-over-a-stuck-move.md)
 - [recovery-refuses-an-applied-write](recovery-refuses-an-applied-write.md)
+- [recovery-skips-a-copy-with-a-bad-block](recovery-skips-a-copy-with-a-bad-block.md)
+- [recovery-skips-a-gone-node](recovery-skips-a-gone-node.md)
 - [recovery-takes-one-harmed-copy](recovery-takes-one-harmed-copy.md)
 - [recovery-waits-for-its-own-survivor](recovery-waits-for-its-own-survivor.md)
 - [refill-on-a-full-disk](refill-on-a-full-disk.md)

@@ -17,11 +17,11 @@ No real Kafka broker could be had.
 
 | Part | Finds |
 |---|---|
-| Damaged copies and recoveries | A harmed copy was swept again and again in an upgrade. A recovery passed over a copy with a bad block, and over a gone node. Events that came by a snapshot were not taken for holes. |
-| Identities, the catalog and restores | A damaged last cut stopped a restore, a migrated volume stopped a restart, and a closed cluster served again after restarts. |
-| Libraries | [An outbox went back to a restore that was given up](../bugs/outbox-goes-back-to-a-given-up-restore.md), and a Go client crawled after an overload. |
+| Damaged copies and recoveries | A harmed copy was [swept again and again](../bugs/harmed-copy-is-swept-again-and-again.md) in an upgrade. A recovery passed over [a copy with a bad block](../bugs/recovery-skips-a-copy-with-a-bad-block.md), and over [a gone node](../bugs/recovery-skips-a-gone-node.md). Events that came by a snapshot [were not taken for holes](../bugs/copied-events-are-not-holes.md). |
+| Identities, the catalog and restores | A damaged last cut [stopped a restore](../bugs/damaged-last-cut-stops-a-restore.md), a migrated volume [stopped a restart](../bugs/migrated-volume-stops-a-restart.md), and a closed cluster [served again after restarts](../bugs/closed-old-cluster-serves-after-restarts.md). |
+| Libraries | [An outbox went back to a restore that was given up](../bugs/outbox-goes-back-to-a-given-up-restore.md), and a Go client [crawled after an overload](../bugs/client-crawls-after-an-overload.md). |
 
-They also read the tests that had changed, and found five weaker. The check of progress and a test of restores were made as strict again. Raised bounds of the outbox's model were undone, together with the fix that had needed them.
+They also read the tests that had changed, and found six weaker. The check of progress and a test of restores were made as strict again, two tests were replaced by ones on real nodes, and a script of an open bug was put back. Raised bounds of the outbox's model were undone, together with the fix that had needed them.
 The simulator's check of the odometer is stricter than it was at 4012cf4a. Unlike that of 1.4.0, it excuses the pauses that the manual names.
 
 ## What the fixes cost
@@ -46,6 +46,5 @@ So [the slower flood of one Go client](speed-after-1.4.0.md#what-it-costs-elsewh
 - One run of the recorder across an upgrade reported missing changes that were not traced. It lacked the recorder's later allowance for the empty move of 1.4.0.
 - By reading, an export that fails within its first 4 KiB prints nothing, so the manual's check of the sums prints 0.
 - By reading, an AWS profile with `credential_process`, or a misspelt one, falls through to the machine's role.
-- By reading, a real restore with `--beside-old` leaves no word for the old cluster's backup.
 - By reading, a volume that was migrated under a running node is suspect at its first reboot. Snapshots of LVM and NVMe namespaces have ids that no node reads.
 - By reading, a node that once saw a member upgraded misses that member's return to 1.4.0.
