@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	basics "github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/verify/devcluster"
 	"github.com/parcelwise/waybill/internal/verify/effort"
 )
@@ -51,7 +50,7 @@ func TestASearchFindsAWriteBelowItsFloorAfterARecovery(t *testing.T) {
 // An outbox's floor is from before two recoveries and a restore. The restored cluster still knows when the first was made.
 func TestARestoredClusterKnowsTheDatesOfItsSource(t *testing.T) {
 	effort.SkipUnlessThorough(t)
-	config := devcluster.Config{Shards: 1, Window: shortWindow, Env: []string{basics.DraftSwitch + "=" + basics.Format10.Name()}}
+	config := devcluster.Config{Shards: 1, Window: shortWindow}
 	old, dir := start(t, config), t.TempDir()
 	owner, _ := old.roles(parcel)
 	fast, right := old.fromFastClock(owner), old.now(owner)-2e6

@@ -78,7 +78,7 @@ func (n *Node) serveReport(w http.ResponseWriter, r *http.Request) {
 	if report.Readiness = cluster.ReadinessOf(why); why != nil {
 		report.Reason = why.Error()
 	}
-	report.Cluster, report.Version, report.Reads = n.catalog.Map().ID, n.config.Version, cluster.EnabledFormat()
+	report.Cluster, report.Version, report.Reads = n.catalog.Map().ID, n.config.Version, cluster.NewestFormat
 	report.Member = n.catalog.Member()
 	report.Searching, report.Damaged = !n.checked(), n.store.Damaged()
 	report.Harmed = n.store.InUseWithHoles()

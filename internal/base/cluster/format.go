@@ -15,38 +15,27 @@ const (
 	// BaseFormat is the oldest that this program writes or sends. It never runs beside a program that lacks it.
 	BaseFormat Format = 8
 	// NewestFormat is the last that is frozen. New clusters use it, and an upgrade is finalized to it.
-	NewestFormat = BaseFormat + 1
+	NewestFormat = BaseFormat + 2
 
 	// Format9 is what a feature asks Formats.Uses for, if nodes of format 8 would not understand the feature.
 	Format9 Format = 9
-	// Format10 is the same for nodes of format 9. It is a draft, which only DraftSwitch turns on.
+	// Format10 is the same for nodes of format 9.
 	Format10 Format = 10
 )
 
-// DraftSwitch names the environment variable that lets a process use Format10, if the value is that format's number.
-// The switch gains the fixes that need the format. It is off because a draft may still change, and no later program
-// need read a draft's data. Turn it on only for tests and benchmarks. See journal/format-10.md.
-const DraftSwitch = "WAYBILL_DRAFT_FORMAT"
-
-// EnabledFormat returns the last format that this process reads.
-func EnabledFormat() Format {
-	if os.Getenv(DraftSwitch) == Format10.Name() {
-		return Format10
-	}
-	return NewestFormat
-}
-
-// FoundingSwitch names the environment variable that makes a node found its cluster in BaseFormat, if the value is that
-// format's number. The switch gains the state of an upgrade that is not yet finalized, without the last release's program.
+// FoundingSwitch names the environment variable that makes a node found its cluster in an earlier format, from BaseFormat on, if the value is that
+// format's number. The switch gains the state of an upgrade that is not yet finalized, without an earlier release's program.
 // It is off because the cluster then lacks the newest features. Turn it on only for tests and benchmarks. See journal/format-9.md.
 const FoundingSwitch = "WAYBILL_FOUNDING_FORMAT"
 
 // FoundingFormat returns the format of a cluster that this process founds.
 func FoundingFormat() Format {
-	if os.Getenv(FoundingSwitch) == BaseFormat.Name() {
-		return BaseFormat
+	for format := BaseFormat; format < NewestFormat; format++ {
+		if os.Getenv(FoundingSwitch) == format.Name() {
+			return format
+		}
 	}
-	return EnabledFormat()
+	return NewestFormat
 }
 
 // Suffix returns what follows the format's number on disks and in backups. Only format 5 has one:

@@ -71,8 +71,8 @@ func ExportCut(ctx context.Context, config CutConfig, out io.Writer) error {
 	if err != nil {
 		return err
 	}
-	if format := plan.Manifest.Format; format < cluster.OldestFormat || format > cluster.EnabledFormat() {
-		return fmt.Errorf("the backup has format %d, and this program reads only %d to %d", format, cluster.OldestFormat, cluster.EnabledFormat())
+	if format := plan.Manifest.Format; format < cluster.OldestFormat || format > cluster.NewestFormat {
+		return fmt.Errorf("the backup has format %d, and this program reads only %d to %d", format, cluster.OldestFormat, cluster.NewestFormat)
 	}
 	e := &cutExporter{exporter: exporter{prefix: config.Prefix, events: config.Events, out: exportOutput{out: out}}, dir: config.Scratch}
 	if e.followUps, err = newUnderWay(e.dir, len(plan.Images)); err != nil {

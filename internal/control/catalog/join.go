@@ -239,8 +239,8 @@ func (c *Catalog) enrol(ctx context.Context, known *State) (*State, error) {
 			}
 		case c.State() != nil:
 			return refusal{ErrRemoved}
-		case s.Formats.Required > cluster.EnabledFormat():
-			return refusal{fmt.Errorf("the cluster has format %d, and this program reads only up to %d. Run a newer one", s.Formats.Required, cluster.EnabledFormat())}
+		case s.Formats.Required > cluster.NewestFormat:
+			return refusal{fmt.Errorf("the cluster has format %d, and this program reads only up to %d. Run a newer one", s.Formats.Required, cluster.NewestFormat)}
 		case s.LastNode == math.MaxUint16:
 			return refusal{errors.New("the cluster has used up its node ids")}
 		default:

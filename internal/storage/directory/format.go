@@ -35,7 +35,7 @@ func (d *Directory) checkFormat() error {
 		}
 		format := cluster.OldestFormat
 		for ; nameOf(format) != name; format++ {
-			if format == cluster.EnabledFormat() {
+			if format == cluster.NewestFormat {
 				return d.otherFormat(text)
 			}
 		}
@@ -75,7 +75,7 @@ func (d *Directory) Require(format cluster.Format) error {
 
 func (d *Directory) otherFormat(format any) error {
 	return fmt.Errorf("%w: %s has format %v, and this program reads only %d to %s. Nothing was changed: run the version that wrote it, or give another --dir",
-		ErrFormat, d.config.Root, format, cluster.OldestFormat, cluster.EnabledFormat().Name())
+		ErrFormat, d.config.Root, format, cluster.OldestFormat, cluster.NewestFormat.Name())
 }
 
 func (d *Directory) foreign(name string) error {

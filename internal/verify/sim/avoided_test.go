@@ -27,7 +27,7 @@ func init() {
 // tellBesideAGoneNode plays a story in format 10, with one node outside the shard long dead.
 func tellBesideAGoneNode(t *testing.T, story func(s script, gone *machine)) {
 	shape := keepersShape(4)
-	shape.draft = true
+	shape.format = newestFormat
 	tellOn(t, shape, func(s script) {
 		gone := s.others()[0]
 		gone.stop(killed)

@@ -14,7 +14,7 @@ import (
 // RecordOrder is the promise about follow-ups whose writes share a record.
 const RecordOrder Property = "the follow-ups of one record's writes reach any other key in the order of those writes"
 
-// What only the seeds with InDraftFormat reach.
+// What only the seeds with parts in format 10 reach.
 const (
 	FollowUpDeferred Mark = "a follow-up was kept behind a lock"
 	OrderAcrossHomes Mark = "two follow-ups for one key had writes with a common record and different homes"

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/parcelwise/waybill/api"
+	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/engine/followup"
 	"github.com/parcelwise/waybill/internal/engine/once"
 	"github.com/parcelwise/waybill/internal/model/entry"
@@ -80,7 +81,7 @@ func (w *world) named(then *api.FollowUp) *followUp {
 func (w *world) oweFollowUps(l *ledger, wr *write) {
 	for _, then := range wr.request.Then {
 		f, target := w.named(then), w.ledgerOf(then.Key).shard
-		if w.shape.draft && !wr.recorded.entry.restored() {
+		if w.shape.parts && w.shape.foundingFormats().Uses(cluster.Format10) && !wr.recorded.entry.restored() {
 			w.noteEarlier(f)
 		}
 		l.books.owed[target], l.books.unqueued = append(l.books.owed[target], f), append(l.books.unqueued, f)

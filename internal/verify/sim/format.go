@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -14,7 +13,13 @@ const (
 	InNewestFormat = StrictSeeds / 5
 	// Upgrading finalizes an upgrade to cluster.NewestFormat in the middle of the faults.
 	Upgrading = 2 * InNewestFormat
+	// InFormat9 is added as well as one of those. The cluster is then founded in that format.
+	InFormat9 = WithParts / 25 * 24
 )
+
+func isInFormat9(seed uint64) bool {
+	return formatPlanOf(seed) != baseFormat && seed%WithParts >= InFormat9
+}
 
 // UpgradeFinalized is reached when an upgrade ends before the faults do.
 const UpgradeFinalized Mark = "an upgrade was finalized during the faults"
@@ -34,12 +39,11 @@ func formatPlanOf(seed uint64) formatPlan { return formatPlan(seed % StrictSeeds
 // into a cluster that has the backup's format, so a restored cluster is upgraded already.
 func (s *shape) foundingFormats() cluster.Formats {
 	format := cluster.BaseFormat
-	if s.format == newestFormat || s.format == upgradedFormat && s.clusterID != "" {
+	switch {
+	case s.format == newestFormat && !s.format9, s.format == upgradedFormat && s.clusterID != "":
 		format = cluster.NewestFormat
-	}
-	format = min(format, cmp.Or(s.lastFormat, format))
-	if s.draft {
-		format = cluster.Format10
+	case s.format9:
+		format = cluster.Format9
 	}
 	return cluster.Formats{Required: format, InUse: format}
 }

@@ -44,7 +44,7 @@ func TestSeveralJumpsBetweenOwnersAgeNoId(t *testing.T) {
 
 func tellInFormat10(t *testing.T, story func(script)) {
 	shape := calmShape(3)
-	shape.format, shape.draft = newestFormat, true
+	shape.format = newestFormat
 	tellOn(t, shape, story)
 }
 

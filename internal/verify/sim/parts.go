@@ -16,11 +16,6 @@ const WithParts = InNewestFormat / 2
 
 func hasParts(seed uint64) bool { return seed/WithParts%2 == 1 }
 
-// InDraftFormat is added as well as InNewestFormat and WithParts. The cluster is then founded in cluster.Format10.
-const InDraftFormat = WithParts / 25 * 24
-
-func inDraftFormat(seed uint64) bool { return hasParts(seed) && seed%WithParts >= InDraftFormat }
-
 // partLimits has values that those seeds hit.
 var partLimits = [limit.Count][]int{
 	limit.Locks:      {1, 2},

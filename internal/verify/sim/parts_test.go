@@ -12,7 +12,7 @@ import (
 const partSeeds = InNewestFormat + WithParts
 
 func TestSeedsWithParts(t *testing.T) {
-	checkSeeds(t, FollowUpSeeds+partSeeds, defaultSeeds).checkReached(t, seedsToReachAll, PartMarks...)
+	checkSeeds(t, FollowUpSeeds+partSeeds, defaultSeeds).checkReached(t, seedsToReachAll, append(PartMarks, FollowUpDeferred, OrderAcrossHomes)...)
 	require.Equal(t, Run(partSeeds, nil).Digest, Run(partSeeds, nil).Digest)
 }
 
@@ -21,11 +21,13 @@ func TestDisastersWithParts(t *testing.T) {
 	checkSeeds(t, RecoveredFollowUpSeeds+partSeeds, defaultSeeds*2/3)
 }
 
-func TestSeedsWithPartsInTheDraftFormat(t *testing.T) {
-	const seeds = partSeeds + InDraftFormat
-	checkSeeds(t, FollowUpSeeds+seeds, defaultSeeds).checkReached(t, seedsToReachAll, FollowUpDeferred, OrderAcrossHomes)
-	checkSeeds(t, RestoredFollowUpSeeds+seeds, defaultSeeds/6)
-	checkSeeds(t, RecoveredFollowUpSeeds+seeds, defaultSeeds/6)
+func TestSeedsWithPartsInFormat9(t *testing.T) {
+	for _, plan := range []uint64{InNewestFormat, Upgrading} {
+		seeds := plan + WithParts + InFormat9
+		checkSeeds(t, FollowUpSeeds+seeds, defaultSeeds/2)
+		checkSeeds(t, RestoredFollowUpSeeds+seeds, defaultSeeds/6)
+		checkSeeds(t, RecoveredFollowUpSeeds+seeds, defaultSeeds/6)
+	}
 }
 
 func TestEveryFamilyWithParts(t *testing.T) {

@@ -84,17 +84,17 @@ var plantedPartBugs = []plantedBug{
 		old:  "if o.isOverdue(held.askedAt) {", new: "if false {",
 	},
 	{
-		name: "commit-leaves-no-trail", breaks: RecordOrder, seeds: FollowUpSeeds + partSeeds + InDraftFormat,
+		name: "commit-leaves-no-trail", breaks: RecordOrder, seeds: FollowUpSeeds + partSeeds,
 		file: "engine/owner/parts_vote.go",
 		old:  "o.parts.trails.leave(end, held.Home)", new: "",
 	},
 	{
-		name: "prepare-passes-the-shards-own-queue", breaks: RecordOrder, seeds: FollowUpSeeds + partSeeds + InDraftFormat,
+		name: "prepare-passes-the-shards-own-queue", breaks: RecordOrder, seeds: FollowUpSeeds + partSeeds,
 		file: "engine/owner/parts_trails.go",
 		old:  "} else if home == o.shard {", new: "} else {",
 	},
 	{
-		name: "new-owner-forgets-the-deferred", breaks: Liveness, seeds: FollowUpSeeds + partSeeds + InDraftFormat,
+		name: "new-owner-forgets-the-deferred", breaks: Liveness, seeds: FollowUpSeeds + partSeeds,
 		file: "engine/owner/parts.go",
 		old:  "p.deferred.start(deferred)", new: "p.deferred.slots = slotsOf(deferred)",
 	},

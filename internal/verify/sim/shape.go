@@ -74,10 +74,8 @@ type shape struct {
 	lineages  bool
 	// darkFor is added to the absence of a minority that goes dark. It is 0 in the seeds that have none.
 	darkFor time.Duration
-	// parts is for the seeds that have WithParts added, and draft for those with InDraftFormat.
-	parts, draft bool
-	// lastFormat takes the place of the newest, for a story of a rule that later formats lack.
-	lastFormat cluster.Format
+	// parts is for the seeds that have WithParts added, and format9 for those with InFormat9.
+	parts, format9 bool
 	// strict is for StrictSeeds.
 	strict bool
 	// format says whether the cluster uses the newest format, and from when.
@@ -99,13 +97,13 @@ type shape struct {
 func drawShape(d dice) shape {
 	const ms = time.Millisecond
 	s := shape{
-		nodes:  pick(d, 1, 3, 3, 3, 3, 3, 3, 3, 5, 5, 5, 5, 5, 5, 7, 7),
-		shards: pick(d, 1, 1, 2, 2, 3, 4),
-		format: d.format,
-		parts:  d.parts,
-		draft:  d.draft,
-		turns:  d.turns,
-		window: pick(d, 2*time.Second, 4*time.Second, 8*time.Second, 20*time.Second, 2*time.Minute),
+		nodes:   pick(d, 1, 3, 3, 3, 3, 3, 3, 3, 5, 5, 5, 5, 5, 5, 7, 7),
+		shards:  pick(d, 1, 1, 2, 2, 3, 4),
+		format:  d.format,
+		parts:   d.parts,
+		format9: d.format9,
+		turns:   d.turns,
+		window:  pick(d, 2*time.Second, 4*time.Second, 8*time.Second, 20*time.Second, 2*time.Minute),
 
 		segmentSize:    pick[int64](d, 256, 2048, 8192),
 		checkpointSize: pick[int64](d, 128, 1024, 1024, 4096, 16384),

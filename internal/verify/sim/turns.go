@@ -9,7 +9,7 @@ import (
 // WithTurns is added to a seed of any family. Its nodes then have laps, and calls wait for the owners' turn.
 const WithTurns = WithParts / 50
 
-func hasTurns(seed uint64) bool { return seed%WithParts%InDraftFormat/WithTurns == 1 }
+func hasTurns(seed uint64) bool { return seed%WithParts%InFormat9/WithTurns == 1 }
 
 // The promises about turns.
 const (

@@ -369,20 +369,20 @@ type dice struct {
 	dark bool
 	// format is set by adding InNewestFormat or Upgrading to a seed of any family.
 	format formatPlan
-	// parts is set by adding WithParts as well, and draft by InDraftFormat.
-	parts, draft bool
+	// parts is set by adding WithParts as well, and format9 by InFormat9.
+	parts, format9 bool
 	// turns is set by adding WithTurns.
 	turns bool
 }
 
 func newDice(seed uint64) dice {
-	return dice{rand.New(rand.NewPCG(seed, 0x77617962696c6c)), seed/Darkness%2 == 1, formatPlanOf(seed), hasParts(seed), inDraftFormat(seed), hasTurns(seed)}
+	return dice{rand.New(rand.NewPCG(seed, 0x77617962696c6c)), seed/Darkness%2 == 1, formatPlanOf(seed), hasParts(seed), isInFormat9(seed), hasTurns(seed)}
 }
 
 // newShapeDice is for a story that is played twice from the seed's own dice, and so needs others to draw its shape.
 func newShapeDice(seed uint64) dice {
 	d := newDice(^seed)
-	d.format, d.parts, d.draft, d.turns = formatPlanOf(seed), hasParts(seed), inDraftFormat(seed), hasTurns(seed)
+	d.format, d.parts, d.format9, d.turns = formatPlanOf(seed), hasParts(seed), isInFormat9(seed), hasTurns(seed)
 	return d
 }
 

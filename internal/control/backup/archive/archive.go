@@ -183,7 +183,7 @@ func (s Series) manifest(ctx context.Context, name string) (*Manifest, error) {
 	}
 	if m.Suffix != m.Format.Suffix() {
 		return nil, fmt.Errorf("%v has format %d%s, and this program reads only %d to %s. Nothing was changed: use the version that wrote it",
-			s, m.Format, m.Suffix, cluster.OldestFormat, cluster.EnabledFormat().Name())
+			s, m.Format, m.Suffix, cluster.OldestFormat, cluster.NewestFormat.Name())
 	}
 	outside := func(image *Image) bool { return image == nil || int(image.Shard) >= m.Settings.Shards }
 	if m.Cut != stampOf(name) || len(m.Cursors) != m.Settings.Shards || slices.ContainsFunc(m.Images, outside) {
