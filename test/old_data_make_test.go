@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -42,7 +43,7 @@ func TestMakeSample(t *testing.T) {
 func makeSample(t *testing.T, dir, ending string) {
 	config := sampleShape
 	config.Dir, config.Binary = t.TempDir(), *oldProgram
-	if *oldFormat >= "9" {
+	if oldFormatFrom(9) {
 		config.Flags = []string{"--memory", "256MiB"}
 	}
 	// The sample's nodes will move away from here, where nothing else should listen.
@@ -57,14 +58,14 @@ func makeSample(t *testing.T, dir, ending string) {
 	send := func(key string, then []followUp, ops ...op) {
 		*c.lastSeq = max(*c.lastSeq+1, c.now(n1))
 		w := write{Client: "scanner-17", Seq: *c.lastSeq, Key: key, Ops: ops, Then: then}
-		if *oldFormat >= "9" && len(made)%2 == 0 {
+		if oldFormatFrom(9) && len(made)%2 == 0 {
 			w.Then, w.With = nil, then
 		}
 		made = append(made, sampleWrite{w, c.write(n1, w)})
 	}
 	collect := func(rounds int) {
 		var then []followUp
-		if *oldFormat >= "3" {
+		if oldFormatFrom(3) {
 			then = []followUp{{Key: sampleDriver, Ops: []op{add(4000)}}}
 		}
 		// The histories get too long for a record's head.
@@ -77,14 +78,14 @@ func makeSample(t *testing.T, dir, ending string) {
 	send("parcel/0", nil, move("out_for_delivery", "delivered")) // It is refused.
 	send(sampleKept, nil, add(4000), event("kept"), expire(int(keptFor.Seconds())))
 	collect(40)
-	if *oldFormat >= "9" {
+	if oldFormatFrom(9) {
 		// The smallest budget checkpoints every 8 MiB. So all of the above goes into the store's files, and the rest stays in the logs.
 		for i := range 180 {
 			send(fmt.Sprint("photo/", i%20), nil, add(4000), event(fmt.Sprint("photo ", i, strings.Repeat(".", 60_000))))
 		}
 	}
 	require.NoError(t, os.MkdirAll(dir, 0o755))
-	if *oldFormat >= "5" {
+	if oldFormatFrom(5) {
 		c.saveCursors(dir, len(made))
 	}
 	require.NoError(t, c.stopAll())
@@ -114,4 +115,9 @@ func makeSample(t *testing.T, dir, ending string) {
 	encoded, err := json.Marshal(made)
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(filepath.Join(dir, sampleWrites), encoded, 0o644))
+}
+
+func oldFormatFrom(least int) bool {
+	number, _ := strconv.Atoi(*oldFormat) // The first sample of format 2 has another name.
+	return number >= least
 }

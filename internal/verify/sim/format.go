@@ -42,7 +42,7 @@ func (s *shape) foundingFormats() cluster.Formats {
 	switch {
 	case s.format == newestFormat && !s.format9, s.format == upgradedFormat && s.clusterID != "":
 		format = cluster.NewestFormat
-	case s.format9:
+	case s.format9 && s.format != baseFormat:
 		format = cluster.Format9
 	}
 	return cluster.Formats{Required: format, InUse: format}

@@ -152,7 +152,7 @@ func TestReplacedDiskStandsInForADeadVoter(t *testing.T) {
 // So the replaced disk must make no majority with the owner.
 func TestDiskThatWasReplacedBesideAGoneNodeNeverCountsAgain(t *testing.T) {
 	shape := calmShape(4)
-	shape.lastFormat = cluster.Format9 // Format 10 has no such removal: see avoided_test.go.
+	shape.format9 = true // Format 10 has no such removal: see avoided_test.go.
 	shape.window = 5 * time.Minute
 	tellOn(t, shape, func(s script) {
 		owner, swapped, away := s.cast()
