@@ -1,6 +1,6 @@
 # dead-home-stops-healthy-shards
 
-**State.** Fixed in [format 10](../format-10.md), which is a draft. Open in format 9.
+**State.** Fixed in [format 10](../format-10.md). A cluster in format 9 has the bug until its upgrade is finalized.
 
 **Found by** an independent test of the store, after 1.4.0.
 
@@ -12,4 +12,4 @@
 
 **Cost.** A follow-up that meets a lock is logged twice. A shard keeps 1 MiB of those follow-ups, and one record half of that, which is about 4,000 small ones. Beyond that the line waits as before.
 
-**Test.** `TestAFollowUpWaitsBehindALockAndItsLineGoesOn` in `owner`, and `TestSeedsWithPartsInTheDraftFormat` in the simulator. `test/known/dead-home-stops-healthy-shards` shows it in format 9.
+**Test.** `TestAFollowUpWaitsBehindALockAndItsLineGoesOn` in `owner`, and `TestSeedsWithParts` in the simulator. The script that first showed it on real nodes passes in format 10.

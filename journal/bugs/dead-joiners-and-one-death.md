@@ -1,6 +1,6 @@
 # dead-joiners-and-one-death
 
-**State.** Fixed in format 10.
+**State.** Fixed in [format 10](../format-10.md). A cluster in format 9 has the bug until its upgrade is finalized.
 
 **Found by** an independent test of the fix of [two-dead-joiners-stop-a-lone-node](two-dead-joiners-stop-a-lone-node.md).
 
@@ -24,4 +24,4 @@ The balancer makes the second edit once half of them have the first, so any majo
 If a joiner and an established node both die between the two edits, the old wait is back.
 
 **Test.** `TestDeadJoinersAndOneDeathCostNoTime` in `internal/engine/clock`, and `TestOnlyOneSideOfAnyCutTellsTheTimeDuringAJoinInSteps`, which tries every cut of seven nodes at each step.
-`TestAJoinEndsOnlyOnceHalfOfTheOthersKnowThatItIsAboutTo` has the balancer's part. `test/known/dead-joiners-and-one-death` passes in format 10, and is expected to fail in format 9.
+`TestAJoinEndsOnlyOnceHalfOfTheOthersKnowThatItIsAboutTo` has the balancer's part. The script that first showed it on real nodes passes in format 10.

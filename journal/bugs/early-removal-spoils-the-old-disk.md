@@ -1,6 +1,6 @@
 # early-removal-spoils-the-old-disk
 
-**State.** Fixed in format 10. 1.3.0 does not have it. It is the price of the fix for [replaced-disk-runs-again](replaced-disk-runs-again.md), and applies in formats 8 and 9.
+**State.** Fixed in [format 10](../format-10.md), at a cost that the known issues list. 1.3.0 does not have the bug. It is the price of the fix for [replaced-disk-runs-again](replaced-disk-runs-again.md), and applies in formats 8 and 9.
 
 **Found by** an independent test of that fix, on real nodes.
 
@@ -76,4 +76,4 @@ The list ends when the successor gets its vote. If the refill is called off, it 
   That is [two bad disks](two-bad-disks-lose-a-write.md). The early removal happened to prevent it, and any fix that lets the old disk serve must give that up, as removing the gone node does.
 - A write pays nothing.
 
-**Test.** `avoided_test.go` in the simulator, with two planted bugs. `test/known/early-removal-spoils-the-old-disk` passes in format 10, and is expected to fail in format 9.
+**Test.** `TestReplacedDiskStandsInForADeadVoterBesideAGoneNode` and the other stories of `avoided_test.go` in the simulator, with two planted bugs. The script that first showed it on real nodes passes in format 10.

@@ -1,6 +1,6 @@
 # follow-ups-of-a-part-cross
 
-**State.** Fixed in [format 10](../format-10.md), which is a draft. Open in format 9.
+**State.** Fixed in [format 10](../format-10.md). A cluster in format 9 has the bug until its upgrade is finalized.
 
 **Found by** an independent test of the store, after 1.4.0.
 
@@ -12,4 +12,4 @@
 
 **Cost.** Such a later write gets `LOCKED` for as long as the earlier follow-up can't be delivered, or [neither its home nor its target](delivered-follow-up-blocks-a-record.md) can say that it was. A write with both parts and follow-ups logs a private record for each pair of them, and every queued follow-up takes 8 bytes more.
 
-**Test.** `TestAWriteWaitsForTheFollowUpOfAnEarlierOneFromAnotherHome` in `owner`, and `TestSeedsWithPartsInTheDraftFormat` in the simulator, with two planted bugs. `test/known/follow-ups-of-a-part-cross` shows it in format 9.
+**Test.** `TestAWriteWaitsForTheFollowUpOfAnEarlierOneFromAnotherHome` in `owner`, and `TestSeedsWithParts` in the simulator, with two planted bugs. The script that first showed it on real nodes passes in format 10.
