@@ -11,6 +11,7 @@ import (
 	basics "github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/control/catalog/sealed"
 	"github.com/parcelwise/waybill/internal/verify/devcluster"
+	"github.com/parcelwise/waybill/internal/verify/effort"
 )
 
 // mapOfFormat8 has every field that a map of format 8 may have. Never add one: a node of 1.3.0
@@ -45,18 +46,37 @@ type mapOfFormat8 struct {
 	Stamps     []struct{ Revision, Series any }
 }
 
-// requireNoNewFields checks the map that a stopped node has saved, if the map is of format 8.
+// mapOfFormat9 is the same for format 9, and a node of 1.4.0.
+type mapOfFormat9 struct {
+	mapOfFormat8
+	Predecessors struct {
+		Clusters       any
+		UnlistedBefore any `json:"unlisted_before"`
+		HasOriginal    any `json:"has_original"`
+	}
+	Keepers struct {
+		Revision, Changing any
+		List, Next         []struct{ Node, Disk any }
+	}
+	Trust struct{ On, Announced any }
+}
+
+// requireNoNewFields checks the map that a stopped node has saved, if the map is of format 8 or 9.
 // Every cluster of these tests ends with this check, so the story of each unfinalized one guards the rolling upgrade.
 func requireNoNewFields(t *testing.T, node *devcluster.Node) {
 	var text json.RawMessage
 	var saved struct{ Formats basics.Formats }
 	err := sealed.ReadJSON(mapPath(node), &text)
-	if err != nil || json.Unmarshal(text, &saved) != nil || saved.Formats.InUse != 8 {
+	if err != nil || json.Unmarshal(text, &saved) != nil {
 		return // Some tests wipe or damage a disk.
+	}
+	fields, earlier := map[basics.Format]any{8: new(mapOfFormat8), 9: new(mapOfFormat9)}[saved.Formats.InUse]
+	if !earlier {
+		return
 	}
 	decoder := json.NewDecoder(bytes.NewReader(text))
 	decoder.DisallowUnknownFields()
-	require.NoError(t, decoder.Decode(new(mapOfFormat8)), "the map of %s", node.Name)
+	require.NoError(t, decoder.Decode(fields), "the map of %s", node.Name)
 }
 
 func TestANewClusterHasTheNewestFormatAndAnOldOneWaitsToBeFinalized(t *testing.T) {
@@ -72,6 +92,25 @@ func TestANewClusterHasTheNewestFormatAndAnOldOneWaitsToBeFinalized(t *testing.T
 	begin(t, nil, "upgrade", "finalize", c.addr()).succeeds()
 	c.awaitFormat(basics.NewestFormat)
 	c.requireOriginal(n1, w, original)
+}
+
+// In format 10 a recovery writes its time into the map, and a restore the recoveries that its backup has been through.
+func TestARecoveryAndARestoreInFormat9AddNoFieldToTheMap(t *testing.T) {
+	effort.SkipUnlessThorough(t)
+	inFormat9 := []string{basics.FoundingSwitch + "=" + basics.Format9.Name()}
+	c, dir := start(t, devcluster.Config{Shards: 2, Window: shortWindow, Env: inFormat9}), t.TempDir()
+	c.awaitFormat(basics.Format9)
+	c.collect(c.Node("n1"), parcel)
+	c.loseDisks(c.Nodes()[1:])
+	begin(t, nil, "shard", "recover", "--accept-loss", c.addr()).succeeds()
+	begin(t, nil, "backup", "--to", dir, c.addr()).succeeds()
+
+	restored := startProgram(t, binary, devcluster.Config{Nodes: 1, Shards: 2, Env: inFormat9})
+	begin(t, nil, "restore", "--from", dir, restored.addr()).succeeds()
+	for _, each := range []cluster{c, restored} {
+		each.awaitFormat(basics.Format9)
+		require.FileExists(t, mapPath(each.Node("n1"))) // It is checked when the cluster ends.
+	}
 }
 
 func mapPath(node *devcluster.Node) string { return filepath.Join(node.Dir, "data", "catalog", "map") }

@@ -25,6 +25,17 @@ func TestANodeIsJoiningUntilItVotesOrIsGivenNothing(t *testing.T) {
 	require.True(t, w.Nodes[4].Joining)
 }
 
+// A node of format 9 would drop the mark when it next edited the map.
+func TestNoJoinerIsMarkedAsAdmittedInFormat9(t *testing.T) {
+	w := newWorld(3)
+	w.Formats = cluster.Formats{Required: cluster.Format10, InUse: cluster.Format9}
+	w.Nodes = append(w.Nodes, cluster.Node{ID: 4, Zone: "0", Joining: true})
+	var d decision
+	d.admitted, d.joined = endJoins(w.survey(), []cluster.NodeID{4})
+	d.apply(w.State)
+	require.False(t, w.Nodes[3].Joining || w.Nodes[3].Admitted)
+}
+
 func TestAJoinEndsOnlyOnceHalfOfTheOthersKnowThatItIsAboutTo(t *testing.T) {
 	w := newWorld(3)
 	w.Formats.InUse, w.Revision = cluster.Format10, 7
