@@ -87,9 +87,18 @@ func (b browser) see(selector, text string) {
 	b.await(fmt.Sprintf("[...document.querySelectorAll(%q)].filter(e => e.checkVisibility()).map(e => e.innerText)", selector), text)
 }
 
+// click waits until the element is what a pointer at its middle would hit, and clicks it. The page does both in one
+// step, because each poll can move the element, and a click at a place that was measured earlier would then miss.
 func (b browser) click(selector string) {
 	b.t.Helper()
-	b.do(chromedp.Click(chromedp.CSS(selector)))
+	b.await(fmt.Sprintf(`(element => {
+		element.scrollIntoView({ block: "center" });
+		const { x, y, width, height } = element.getBoundingClientRect();
+		const hit = document.elementFromPoint(x + width / 2, y + height / 2);
+		if (!element.contains(hit)) return "hidden or covered";
+		hit.click();
+		return "clicked";
+	})(document.querySelector(%q))`, selector), "clicked")
 }
 
 // submit fills in a form's fields, by their ids, and presses its button.
