@@ -28,7 +28,8 @@ func drawValue(t *rapid.T) []byte {
 	return value
 }
 
-// drawSegment has a few records, whose pointers may overlap those of older segments in any way.
+// drawSegment has a few records, whose pointers may overlap those of older segments in any way, and a few whose
+// pointers follow theirs.
 func drawSegment(t *rapid.T, s *Store, age uint64) []*segment {
 	w := s.newRowWriter(topLevel)
 	w.events.headsCarry = true
@@ -57,6 +58,10 @@ func drawSegment(t *rapid.T, s *Store, age uint64) []*segment {
 			}
 		}
 	}
+	for key := range 4 {
+		w.addHead(&head{point: point{1, fmt.Appendf(nil, "parcel/simple/%d", key)}, value: scanHead("sorted", age+1, 0)}, nil)
+		w.events.addPointer([]byte("history"), age+1, pointer{1 + 10*age, 1})
+	}
 	added, err := w.end()
 	require.NoError(t, err)
 	return added
@@ -77,7 +82,6 @@ func plainPacks(t testingT, s *Store, in *segment) (all []byte) {
 
 func TestAMergeOfCodedHeadsGivesWhatTheGeneralOneDoes(t *testing.T) {
 	t.Parallel()
-	simpleRows := 0
 	rapid.Check(t, func(t *rapid.T) {
 		s, _ := mustOpen(t, depotConfig(newMemDisk()))
 		defer s.Close()
@@ -86,9 +90,6 @@ func TestAMergeOfCodedHeadsGivesWhatTheGeneralOneDoes(t *testing.T) {
 		c := &chore{level: topLevel, survey: &survey{view: &view{}, sizes: s.sizes}}
 		for age := range uint64(rapid.IntRange(1, 5).Draw(t, "segments")) {
 			c.inputs = slices.Insert(c.inputs, 0, drawSegment(t, s, age)...)
-		}
-		if len(c.inputs) == 0 {
-			return
 		}
 		if rapid.Bool().Draw(t, "has a merged run") {
 			c.files = eventFiles{{census: census{lowest: 2, highest: 22}}}
@@ -118,6 +119,7 @@ func TestAMergeOfCodedHeadsGivesWhatTheGeneralOneDoes(t *testing.T) {
 			}))
 			return rows
 		}
+		simpleRows := 0
 		general := describe(func(r *rewrite, w *rowWriter) func(*row) error { return addedUp(r.copyTo(w)) })
 		require.Equal(t, general, describe(func(r *rewrite, w *rowWriter) func(*row) error {
 			recode := r.recodeTo(w)
@@ -128,8 +130,10 @@ func TestAMergeOfCodedHeadsGivesWhatTheGeneralOneDoes(t *testing.T) {
 				return recode(sum)
 			}
 		}))
+		if len(c.inputs) > 1 && s.sizes.pack == defaultSizes.pack {
+			require.Positive(t, simpleRows)
+		}
 	})
-	require.Positive(t, simpleRows)
 }
 
 func TestACensusCountsThePlainBytesOfCodedPacks(t *testing.T) {
