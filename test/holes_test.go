@@ -13,11 +13,12 @@ import (
 	"github.com/parcelwise/waybill/client"
 	"github.com/parcelwise/waybill/internal/storage/store"
 	"github.com/parcelwise/waybill/internal/verify/devcluster"
+	"github.com/parcelwise/waybill/internal/verify/devcluster/devtest"
 	"github.com/parcelwise/waybill/internal/verify/effort"
 )
 
 // releaseWithHoles is 1.4.0, whose sweeps could delete live events.
-const releaseWithHoles = "d1df6ef1"
+const releaseWithHoles = devtest.Release140
 
 const queueShards = 4
 

@@ -13,6 +13,7 @@ import (
 
 	"github.com/parcelwise/waybill/client"
 	"github.com/parcelwise/waybill/internal/verify/devcluster"
+	"github.com/parcelwise/waybill/internal/verify/devcluster/devtest"
 	"github.com/parcelwise/waybill/internal/verify/effort"
 )
 
@@ -47,7 +48,7 @@ func TestALaterCutWithTheSameRecordsIsTheSameImport(t *testing.T) {
 func TestAnImportThatTheLastReleaseBeganFinishesOnce(t *testing.T) {
 	effort.SkipUnlessThorough(t)
 	const count = 200_000
-	old, c := buildCommit(t, "d1df6ef1"), start(t, devcluster.Config{Nodes: 1, Shards: 16})
+	old, c := buildCommit(t, devtest.Release140), start(t, devcluster.Config{Nodes: 1, Shards: 16})
 	rows := []string{"key,cents\n"}
 	for i := range count {
 		rows = append(rows, fmt.Sprintf("voucher/%d,500\n", count-i))

@@ -25,10 +25,16 @@ func refusalBy(t *testing.T, program string, node *devcluster.Node) string {
 	return string(output)
 }
 
-func TestTheUpgradeFromTheLastReleaseRollsAndHasAWayBackUntilItIsFinalized(t *testing.T) {
+func TestTheUpgradeRollsAndHasAWayBackUntilItIsFinalized(t *testing.T) {
 	effort.SkipUnlessThorough(t)
 	t.Parallel()
-	old := buildCommit(t, devtest.LastRelease)
+	t.Run("from 1.3.0", func(t *testing.T) { rollUpgrade(t, devtest.Release130) })
+	t.Run("from 1.4.0", func(t *testing.T) { rollUpgrade(t, devtest.Release140) })
+}
+
+func rollUpgrade(t *testing.T, release string) {
+	t.Parallel()
+	old := buildCommit(t, release)
 	c := startProgram(t, old, devcluster.Config{})
 	n1, n2, n3 := c.Node("n1"), c.Node("n2"), c.Node("n3")
 	collected := 0
@@ -47,8 +53,10 @@ func TestTheUpgradeFromTheLastReleaseRollsAndHasAWayBackUntilItIsFinalized(t *te
 		return string(output)
 	}
 
-	require.Contains(t, waybill("export", "--events"), "upgrade the nodes")
-	require.Contains(t, waybill("import", "-"), "upgrade the nodes")
+	if release == devtest.Release130 {
+		require.Contains(t, waybill("export", "--events"), "upgrade the nodes")
+		require.Contains(t, waybill("import", "-"), "upgrade the nodes")
+	}
 	restart(binary, n1)
 	restart(binary, n2)
 	require.Contains(t, waybill("upgrade", "finalize"), "n3 can't read format")
@@ -74,7 +82,7 @@ func TestTheUpgradeFromTheLastReleaseRollsAndHasAWayBackUntilItIsFinalized(t *te
 func TestTheLastReleaseRestoresABackupFromBeforeFinalizing(t *testing.T) {
 	effort.SkipUnlessThorough(t)
 	c := start(t, devcluster.Config{Unfinalized: true})
-	old, archive := buildCommit(t, devtest.LastRelease), t.TempDir()
+	old, archive := buildCommit(t, devtest.Release130), t.TempDir()
 	w, original := c.collect(c.Node("n1"), parcel)
 	begin(t, nil, "backup", "--to", archive, c.addr()).succeeds()
 	records := c.export()

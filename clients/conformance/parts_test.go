@@ -368,7 +368,7 @@ func TestTheLastReleaseMeetsParts(t *testing.T) {
 	}
 	t.Parallel()
 	release := t.TempDir()
-	shell(t, release, `git -C $CLIENTS/.. archive `+devtest.LastRelease+` | tar -x; ln -s $CLIENTS/typescript/node_modules clients/typescript/`)
+	shell(t, release, `git -C $CLIENTS/.. archive `+devtest.Release130+` | tar -x; ln -s $CLIENTS/typescript/node_modules clients/typescript/`)
 	for language := range strings.SplitSeq(*languages, ",") {
 		t.Run(needsFormat9+language, func(t *testing.T) {
 			t.Parallel()

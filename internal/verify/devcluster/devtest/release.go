@@ -7,8 +7,11 @@ import (
 	"path/filepath"
 )
 
-// LastRelease is the commit of 1.3.0, which has format 8. This program must run beside it.
-const LastRelease = "aca921a3"
+// The commits of the releases that this program must run beside.
+const (
+	Release130 = "aca921a3" // It has format 8.
+	Release140 = "d1df6ef1" // It has format 9.
+)
 
 // BuildCommit unpacks a commit of the project's history into dir, compiles its program there, and returns the path.
 func BuildCommit(ctx context.Context, dir, commit string) (string, error) {
