@@ -4,8 +4,13 @@ Fixes that need nodes to write or send something that 1.4.0 does not understand 
 
 **Nothing of format 10 is written or sent until the map says that 10 is in use.** Code asks `Formats.Uses(cluster.Format10)`. A node must read and obey the format even while its own map says 9.
 
-The format is a draft, so it never reaches a user's disk by default. A process accepts it only if `WAYBILL_DRAFT_FORMAT=10` is in its environment, and then founds clusters in it and finalizes upgrades to it.
-[Format 9's page](format-9.md#why-a-switch-while-the-format-was-a-draft) has the options for such a switch. `NewestFormat` stays 9 until the draft is frozen, so no seed of the simulator changes its meaning. A story sets the formats in its map itself.
+## The draft, and the freeze
+
+While the format was a draft, a process accepted it only with `WAYBILL_DRAFT_FORMAT=10` in its environment, so it never reached a user's disk by default.
+[Format 9's page](format-9.md#why-a-switch-while-the-format-was-a-draft) has the options for such a switch.
+
+The format is frozen in 1.5.0, and the switch is gone. New clusters use it, and `waybill upgrade finalize` raises format 8 or 9 to it in one step. [A sample](../test/testdata) holds later programs to it.
+The simulator's seeds that ran in the newest format now run in 10, so their histories have changed. A story that needs format 9 says so (`shape.format9`), and real nodes can be founded in it with `WAYBILL_FOUNDING_FORMAT=9`.
 
 ## What format 10 adds
 

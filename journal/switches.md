@@ -14,8 +14,7 @@ The switches that are left trade one good thing for another, and only their user
 | `serve --host-names` | HTTP under a proxy's name | A web page could use such a name | [Bugs at the port](port-bugs.md#tokens-and-origins) |
 | `serve --upgrade-without` | An upgrade with a dead node | A silent node may only be late | [Upgrades](upgrades.md) |
 | `serve --fixed-delay` | Two builds' CPU a write can be compared: `WAYBILL_FIXED_DELAY=27ms bench/trial 380000 30s` | A light load would wait for nothing | [The rounds of a busy node](busy-rounds.md) |
-| `WAYBILL_FOUNDING_FORMAT=8` | A cluster whose upgrade is not finalized, without the program of 1.3.0 | Such a cluster lacks the features of format 9 | [Format 9](format-9.md) |
-| `WAYBILL_DRAFT_FORMAT=10` | The fixes that need format 10 | A draft may still change, and no later program need read its data | [Format 10](format-10.md) |
+| `WAYBILL_FOUNDING_FORMAT=8` or `9` | A cluster whose upgrade is not finalized, without the program of 1.3.0 or 1.4.0 | Such a cluster lacks what the later formats add | [Format 9](format-9.md) |
 | `backup --follow` | Only seconds are lost with a cluster | It never ends | [Backups](backup.md) |
 | `backup --job` | Workers share a backup | It needs a name | [Workers](backup-workers.md) |
 | `backup --key-file` | The destination's readers learn nothing | A lost key is a lost backup | [Workers](backup-workers.md#encryption) |

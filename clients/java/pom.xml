@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>com.parcelwise</groupId>
   <artifactId>waybill</artifactId>
-  <version>1.4.0</version>
+  <version>1.5.0</version>
   <description>A client for Waybill, where every retry is applied exactly once</description>
   <licenses>
     <license><name>Apache-2.0</name></license>

@@ -11,7 +11,7 @@ import (
 )
 
 // version is that of the newest entry in CHANGELOG.md. A release's build may set another, such as a candidate's.
-var version = "1.4.0"
+var version = "1.5.0"
 
 // build says which program this is.
 type build struct {
