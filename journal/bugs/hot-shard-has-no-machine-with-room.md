@@ -28,3 +28,4 @@ The first run's build applied 7,826 and 2,105 hot writes a second, and the secon
 [The design's page](../room-for-a-hot-owner.md) has each change's gain and cost. On the fleet [the longest wait was then 4.7 s](../room-for-a-hot-owner.md#the-fleets-answer), in one run on kinder hosts. On one machine, an owner whose packets leave it hardly any time still passes 10 s in some runs.
 
 **Tests.** `bench/hot-owner` shows it on real processes. `TestAnOverheadThatTheHostSeesIsAllowedForAtOnce`, `TestABusyOwnerThatFallsBehindGetsFewerPackets` and `TestAShardWhoseOwnerHasNoRoomIsSentLess` each fail without their fix.
+No expected failure shows what is left, as it needs a crowded machine and shows only in some runs.

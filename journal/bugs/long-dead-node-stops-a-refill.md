@@ -42,3 +42,4 @@ Removing gone nodes unasked chooses the loss, and makes each machine that was of
 `status` names the node. Removing it ends the wait, so remove a dead node once it has been replaced.
 
 **Test.** `long_dead_test.go` in `internal/verify/sim`, the planted bug `reboot-passes-over-any-gone-node`, and [the check that copies return](../three-copies.md).
+`test/known/long-dead-node-stops-a-refill` plays the first history, and is expected to fail.
