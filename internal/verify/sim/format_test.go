@@ -16,6 +16,14 @@ func TestSeedsInTheNewestFormat(t *testing.T) {
 	}
 }
 
+// A cluster of 1.4.0 runs in format 9 until its upgrade is finalized.
+func TestSeedsInFormat9(t *testing.T) {
+	checkSeeds(t, MinorityAway+InFormat9, defaultSeeds/3)
+	for _, family := range append([]uint64{ImportSeeds}, familiesInEveryFormat...) {
+		checkSeeds(t, family+InNewestFormat+InFormat9, defaultSeeds/10)
+	}
+}
+
 func TestUpgradingSeeds(t *testing.T) {
 	checkSeeds(t, Upgrading, defaultSeeds/3).checkReached(t, seedsToReachAll/3, UpgradeFinalized)
 	for _, family := range familiesInEveryFormat[1:] {

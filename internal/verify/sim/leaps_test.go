@@ -12,11 +12,18 @@ import (
 )
 
 // leapsAfter returns those that a backup finds in the logs, if it has followed them since before a time.
-func (s script) leapsAfter(began uint64) (leaps backup.Leaps) {
+func (s script) leapsAfter(began uint64) backup.Leaps { return s.findLeaps(began, s.owner) }
+
+// leapsInTheLogsAfter takes no owner's word, like a backup that reads the logs only after the next failover.
+func (s script) leapsInTheLogsAfter(began uint64) backup.Leaps {
+	return s.findLeaps(began, func(uint32) *machine { return nil })
+}
+
+func (s script) findLeaps(began uint64, ownerOf func(shard uint32) *machine) (leaps backup.Leaps) {
 	for shard, l := range s.ledgers {
 		var cursor backup.Cursor
 		var steadyAfter uint64
-		if owner := s.owner(uint32(shard)); owner != nil {
+		if owner := ownerOf(uint32(shard)); owner != nil {
 			steadyAfter = owner.process.core.SteadyAfter(uint32(shard))
 		}
 		for _, index := range slices.Sorted(maps.Keys(l.entries)) {
@@ -82,7 +89,7 @@ func TestAFailoverPassesForNoLeap(t *testing.T) {
 		s.keepsTimeUnderWrites(follower, 15*time.Second)
 		owner.restart(killed, 3*time.Second)
 		s.keepsTimeUnderWrites(follower, 15*time.Second)
-		s.Empty(s.leapsAfter(began))
+		s.Empty(s.leapsInTheLogsAfter(began))
 	})
 }
 
