@@ -104,13 +104,13 @@ func TestCandidateForgetsItsTerm(t *testing.T) {
 	tell(t, 3, func(s script) {
 		owner, first, second := s.cast()
 		s.runFor(time.Second)
+		term := owner.process.seen[0].term
 		s.cutPower()
 		s.startAll()
-		// The preferred owner campaigns first.
-		s.until("the owner is about to campaign", func() bool { return owner.process.core.Trusted() })
-		s.runFor(150 * time.Millisecond)
+		// The preferred owner campaigns first. A disk that stalled any sooner would keep it from showing the others its terms.
+		s.until("the owner campaigns", func() bool { return owner.process.seen[0].term > term })
+		s.Equal([]uint64{term, term}, []uint64{first.process.seen[0].term, second.process.seen[0].term}, "another node has campaigned first")
 		owner.stall(time.Second)
-		term := owner.process.seen[0].term
 		s.until("the others have voted", func() bool { return first.process.seen[0].term > term && second.process.seen[0].term > term })
 		// What it sends as leader is lost, so its log stays as good as theirs.
 		s.cut(owner, first, 100*time.Millisecond)
