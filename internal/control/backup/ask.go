@@ -39,6 +39,8 @@ type asking struct {
 	// The rest is under the pass's lock. overdue has the requests whose nodes have been silent, and done the shards that take no other answer.
 	overdue map[*request]bool
 	done    map[uint32]bool
+	// givenUp has the nodes whose silence has used up the patience. The pass neither asks nor awaits them again, or it would take twice as long.
+	givenUp map[cluster.NodeID]bool
 	// held has the runs that a better answer may yet replace, encoded.
 	held     map[uint32][]byte
 	heldSize int
@@ -61,7 +63,7 @@ func (p *pass) askReplicas(ctx context.Context, cursors []feed.Cursor) {
 	wanted, enough := context.WithCancel(ctx)
 	a := &asking{
 		pass: p, view: p.cluster.view(), wanted: wanted, places: make(chan struct{}, answersAtOnce),
-		overdue: map[*request]bool{}, done: map[uint32]bool{}, held: map[uint32][]byte{},
+		overdue: map[*request]bool{}, done: map[uint32]bool{}, givenUp: map[cluster.NodeID]bool{}, held: map[uint32][]byte{},
 	}
 	byOwner := map[cluster.NodeID][]feed.Cursor{}
 	for _, c := range cursors {
@@ -125,7 +127,7 @@ func (a *asking) sources(cursors []feed.Cursor, turn int) (_ map[cluster.NodeID]
 	defer a.mu.Unlock()
 	for _, c := range cursors {
 		if others := a.others(c.Shard); !a.done[c.Shard] && turn < len(others) {
-			if more = more || turn+1 < len(others); !a.isOverdue(others[turn]) {
+			if more = more || turn+1 < len(others); !a.isOverdue(others[turn]) && !a.givenUp[others[turn]] {
 				byNode[others[turn]] = append(byNode[others[turn]], c)
 			}
 		}
@@ -133,10 +135,10 @@ func (a *asking) sources(cursors []feed.Cursor, turn int) (_ map[cluster.NodeID]
 	return byNode, more
 }
 
-// isOverdue is called under the pass's lock.
+// isOverdue is false of a node that is given up. It is called under the pass's lock.
 func (a *asking) isOverdue(node cluster.NodeID) bool {
 	for req := range a.overdue {
-		if req.node == node {
+		if req.node == node && !a.givenUp[node] {
 			return true
 		}
 	}
@@ -206,6 +208,9 @@ func (a *asking) ask(ctx context.Context, node cluster.NodeID, cursors []feed.Cu
 	full := new(archive.Runs)
 	a.mu.Lock()
 	ended = true
+	if errors.Is(err, errSilent) {
+		a.givenUp[node] = true
+	}
 	if delete(a.overdue, &req); err == nil {
 		a.strayed = append(a.strayed, strays...)
 		a.take(node, cursors, &got)

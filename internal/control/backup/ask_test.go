@@ -215,3 +215,76 @@ func TestAPassEndsAlthoughAFollowerIsAlwaysOverdue(t *testing.T) {
 		})
 	}
 }
+
+// pulse keeps a request from timing out until stop is closed, or the request ends.
+func pulse(w http.ResponseWriter, r *http.Request, every time.Duration, stop <-chan struct{}) {
+	for {
+		_ = feed.NewWriter(w).Pulse()
+		w.(http.Flusher).Flush()
+		select {
+		case <-time.After(every):
+		case <-stop:
+			return
+		case <-r.Context().Done():
+			return
+		}
+	}
+}
+
+// In these, node 2 owns one shard, and follows another whose owner does not commit.
+var ownsAndFollows = []admin.ShardWhereabouts{{Owner: 1, Placement: []cluster.NodeID{1, 2}}, {Owner: 2}}
+
+func TestAPassDoesNotAskAgainANodeThatItGaveUp(t *testing.T) {
+	t.Parallel()
+	var givenUp, askedAgain atomic.Bool
+	later := make(chan struct{})
+	answersLater := func(w http.ResponseWriter, r *http.Request) feed.Progress {
+		pulse(w, r, 100*time.Millisecond, later)
+		return feed.Progress{}
+	}
+	silent := func(w http.ResponseWriter, r *http.Request) feed.Progress {
+		if givenUp.Load() {
+			askedAgain.Store(true)
+		}
+		if isSilent(w, r); !givenUp.Swap(true) {
+			time.AfterFunc(time.Second, func() { close(later) })
+		}
+		return feed.Progress{}
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	_, err := followerOf(t, ownsAndFollows, answersLater, silent).followLogs(ctx, 5*time.Second)
+	require.ErrorIs(t, err, errSilent)
+	require.False(t, askedAgain.Load())
+}
+
+func TestAPassDoesNotAwaitANodeThatItGaveUp(t *testing.T) {
+	t.Parallel()
+	var asked atomic.Int32
+	// Its second request is overdue, but never times out.
+	silent := func(w http.ResponseWriter, r *http.Request) feed.Progress {
+		if asked.Add(1) > 1 {
+			pulse(w, r, 2*time.Second, nil)
+		}
+		return isSilent(w, r)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	_, err := followerOf(t, ownsAndFollows, gives(feed.Progress{}), silent).followLogs(ctx, 5*time.Second)
+	require.ErrorIs(t, err, errSilent)
+	require.NoError(t, ctx.Err())
+}
+
+// While a node is silent, each look takes a second or more.
+func TestTheGlanceOfACutSparesALatePassItsLook(t *testing.T) {
+	worker := followerOf(t, []admin.ShardWhereabouts{{Owner: 1}}, gives(feed.Progress{}))
+	worker.cluster.looking.Lock()
+	another := time.AfterFunc(time.Minute, worker.cluster.looking.Unlock)
+	_, err := worker.followLogs(t.Context(), forEver)
+	require.Error(t, err)
+	passed := time.Now()
+	_, err = worker.cluster.glance(t.Context())
+	require.NoError(t, err)
+	require.NoError(t, worker.cluster.lookSince(t.Context(), passed))
+	require.True(t, another.Stop(), "it waited for another's look")
+}

@@ -24,9 +24,14 @@ func (t *taker) makeCuts(ctx context.Context) error {
 		patience := min(timeout.Extract<<(silences/3), timeout.Stuck)
 		unshared := t.shareImages(ctx, patience)
 		more, err := t.followLogs(ctx, patience)
+		passed := time.Now()
 		cut, failure := t.cut(ctx)
 		if cut && !t.Follow {
 			return nil
+		}
+		// The view may be out of date. A look takes a second or more while a node is silent, so it follows the cut, whose glance often spares it.
+		if err != nil {
+			err = errors.Join(err, t.cluster.lookSince(ctx, passed))
 		}
 		if err = errors.Join(unshared, err, failure); err == nil {
 			silences, failingSince = 0, time.Time{}

@@ -2,7 +2,6 @@ package backup
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -62,11 +61,8 @@ func (t *taker) followLogs(ctx context.Context, patience time.Duration) (more bo
 		return false, destination(err)
 	}
 	more, late := p.advance(cursors)
-	if len(late) > 0 {
-		if p.trouble == nil {
-			p.trouble = fmt.Errorf("%d shards have no owner that commits, such as shard %d", len(late), late[0])
-		}
-		p.trouble = errors.Join(p.trouble, t.cluster.look(ctx))
+	if len(late) > 0 && p.trouble == nil {
+		p.trouble = fmt.Errorf("%d shards have no owner that commits, such as shard %d", len(late), late[0])
 	}
 	return more, p.trouble
 }

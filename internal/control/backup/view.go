@@ -23,13 +23,22 @@ func (r *remote) look(ctx context.Context) error { return r.lookEvery(ctx, 0) }
 
 // lookEvery renews a view that is older than age.
 func (r *remote) lookEvery(ctx context.Context, age time.Duration) error {
-	wanted := time.Now().Add(-age)
+	return r.lookSince(ctx, time.Now().Add(-age))
+}
+
+// lookSince renews a view that was not asked for after a time.
+func (r *remote) lookSince(ctx context.Context, wanted time.Time) error {
+	isFresh := func() bool {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		return r.lookedAt.After(wanted)
+	}
+	if isFresh() {
+		return nil
+	}
 	r.looking.Lock()
 	defer r.looking.Unlock()
-	r.mu.Lock()
-	fresh := r.lookedAt.After(wanted)
-	r.mu.Unlock()
-	if fresh {
+	if isFresh() {
 		return nil
 	}
 	began := time.Now()
