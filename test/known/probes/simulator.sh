@@ -38,3 +38,11 @@ judge_by_simulator() {
   [ -z "$MISSED" ] || bug "a limit is missed in:${MISSED%,}"
   mended "every limit is kept"
 }
+
+# judge_by_seed TEST SEED PATTERN plays one seed of a test. The pattern says how it is known to fail.
+judge_by_seed() {
+  simulate seed -test.run "^$1\$" -first "$2" -seeds 1 && mended "seed $2 passes"
+  local said
+  said=$(grep -om1 "$3" "$T/seed.failed") || worse "seed $2 fails in another way: $(head -3 "$T/seed.failed")"
+  bug "$said"
+}
