@@ -19,6 +19,7 @@ type world struct {
 	cluster
 	t    testing.TB
 	rand *rand.Rand
+	dice
 	// timers are sorted by their time.
 	timers  []timer
 	devices []*device
@@ -230,7 +231,7 @@ func (d *device) step() {
 		d.life.put(d.clock(), d.last+int64(len(puts)), p.key, p.with, p.size)
 	}
 	out := d.life.step(d.clock())
-	if len(out.Saves) > 0 && d.chance(d.diskErrors) {
+	if len(out.Saves) > 0 && d.befalls("disk", d.diskErrors) {
 		d.life.unsaved()
 		d.wake(d.now + 100*millisecond)
 		return
@@ -288,15 +289,15 @@ func (d *device) call(call Call) {
 	if slices.ContainsFunc(scans, func(s *scan) bool { return slices.Contains(d.slowKeys, s.key) }) {
 		way += 1500 * millisecond
 	}
-	if d.chance(d.lateness) && !poison {
+	if d.befalls(call.Kind, d.lateness) && !poison {
 		d.late = append(d.late, func() { d.serve(call, scans) })
 	}
-	if d.offline || poison || d.chance(d.loss) {
+	if d.offline || poison || d.befalls(call.Kind, d.loss) {
 		answer(second, nil)
 		return
 	}
 	d.after(way, func() {
-		if r := d.respond(call, scans); d.offline || d.chance(d.loss) {
+		if r := d.respond(call, scans); d.offline || d.befalls(call.Kind, d.loss) {
 			answer(second, nil)
 		} else {
 			answer(d.roundTrip/2, r)
@@ -323,19 +324,19 @@ func (w *world) respond(call Call, scans []*scan) *Reply {
 		return &Reply{Checksum: "sent", Refusal: new(refusal(w.refuses))}
 	case w.readOnly && writes:
 		return &Reply{Checksum: "sent", Refusal: new(refusal(api.Cause_FORBIDDEN))}
-	case w.chance(w.garbling):
+	case w.befalls(call.Kind, w.garbling):
 		return &Reply{Checksum: "sent", Refusal: &Answer{Outcome: "INVALID", Cause: "MALFORMED", Checksum: "other"}}
 	}
 	checksum := "sent"
-	if call.Kind == Send && w.chance(w.garbling) {
-		i := w.rand.IntN(len(scans))
+	if call.Kind == Send && w.befalls(call.Kind, w.garbling) {
+		i := w.diceFor(call.Kind).IntN(len(scans))
 		scans, checksum = slices.Clone(scans), "other"
 		scans[i] = &scan{malformed: true}
 	}
 	r := w.serve(call, scans)
 	r.Writable = r.Writable && !w.readOnly
-	if r.Now != 0 && w.fast > 0 && w.chance(w.fast) {
-		r.Now += pick[int64](w, 20*second, 50*second, 10*minute)
+	if r.Now != 0 && w.fast > 0 && w.befalls(call.Kind, w.fast) {
+		r.Now += []int64{20 * second, 50 * second, 10 * minute}[w.diceFor(call.Kind).IntN(3)]
 	}
 	for i := range r.Answers {
 		if r.Answers[i].Outcome == "INVALID" {
