@@ -37,40 +37,62 @@ A first version made no farewell while the greeting called the token read-only. 
 A farewell that fails eight times, or whose shard is stuck, holds the writes no longer. An undone write of a restored file used to be sent again if no later write shared its shard. It now ends as expired once the device has been back.
 In daily use there is no new call. Each commit with a result saves a text of 30 to 350 bytes.
 
+## A second fix, for a farewell that can't be made
+
+A farewell was given up if its shard was down or eight calls had failed, and the later write then left with nothing before it. To wait would let one dead shard stop every write.
+Now the file first cancels a new id of that stream in the write's own shard, [as it does behind a fence](restore-uses-up-the-farewells.md).
+
+**It was first undone.** Four mixes exceeded their bounds on unsent writes that expire: 159 became 175, 108 became 124, 38 became 40 and 59 became 65. We raised the bounds, an independent reader judged that a weaker test, and the fix was taken out.
+A variant that cancelled only if a node had called the shard down kept within those four bounds, and exceeded two others.
+
+**Why the counts rose.** We played each seed without the fix, with it, and with a cancel that names another stream and so is no sign of anything. These are the unsent writes that expired, in all 44 mixes:
+
+| Dice | Seeds of each mix | No cancel | A cancel that is no sign | The fix |
+|---|--:|--:|--:|--:|
+| One stream | 300 | 2,998 | 3,034 | 3,034 |
+| One stream | 1,000 | 10,003 | 10,048 | 10,067 |
+| Unlinked | 300 | 2,511 | 2,515 | 2,517 |
+| Unlinked | 1,000 | 8,941 | 8,947 | 8,954 |
+
+So the sign caused none of the rise that failed the test. The model drew its faults and its lost messages from one stream of dice, and a call more changed all later faults of its seed.
+The bounds are now for *unlinked* dice, with which each turn's fault and each kind of call have streams of their own. They are the exact counts of the machine without this fix.
+
+**Its cost.** Nothing in daily use. After a restore or a recovery, while a farewell can't be made, the first write to each shard waits one round trip for each such stream, of 16 at most.
+In the model 0.15% more unsent writes expire, in two ways. The test counts each apart, with an exact bound of its own.
+
+- An *older* copy of the file makes the cancel, and a newer copy is opened later. Its unsent writes of that stream and shard take the cancel for a sign, as in the story `cancel-misleads-a-newer-copy`.
+  The older copy can't know of them, as the stream's record is out of reach. And a search does not tell which record it has found, so the newer copy can't tell the cancel from a write of its own.
+- A write has its id and waits for the cancel when a further disaster comes. Without the wait it would have been sent, with whatever end.
+
+Either way the program is told that the write has expired. The wrong order was silent.
+
 ## What is left
 
-The model met the first four cases in 36 of 81,000 seeds, and its check passes over them. The fifth is from reasoning.
+The model's check passes over the first three cases, and over writes that an older library queued. The fifth is from reasoning.
 
-1. No shard answered `RESTORING`, which has [a fix of its own](restore-uses-up-the-farewells.md). The shard of the stream's record was down when the farewell was due, or eight calls in a row failed, and the device has not been opened again since. To wait would let one dead shard stop every write. A later recovery of that shard can also lose the farewell.
-2. The older copy claimed its ids before the newer one made its farewell, as when both run at once.
+1. A recovery loses the farewell after the later write has applied, and the device does not come back to make it again. `test/known/undone-write-passes-a-later-one` shows that. Or the farewell could not be made, and the two writes share a shard only by a part.
+2. Both copies run at once. The older one claims its ids before the newer one makes its farewell, or searches before the cancel.
 3. Two writes share a shard only by a part. A recovery undoes the earlier one alone, after both have applied, and the newer file never comes back.
 4. A library without farewells queued the write, or runs either copy. A device that was renamed since counts as such.
 5. More than 16 later openings had results between the backup and the device's return.
+6. The farewell could not be made, and the write's floor is from a fast time that was set back. The search begins above the cancel.
 
-**Built, and undone: a cancel for any farewell that is given up.** [This patch](../runs/cancel-for-any-missed-farewell.patch) has it for all four libraries, without their transcripts. It mends `test/known/undone-write-passes-a-later-one`.
-But four mixes then exceed their bounds on unsent writes that expire:
+The check's exceptions are narrower than these cases, so it meets them beyond the 300 seeds that are played. In 3,000 seeds of each mix, with both kinds of dice, these fail:
 
-| Mix | 300 seeds, before | After | 6,000 seeds, before | After |
-|---|--:|--:|--:|--:|
-| `copy late sleep recover restore relapse` | 159 | 175 | 2,742 | 2,766 |
-| `copy late sleep recover restore tables relapse` | 108 | 124 | 2,346 | 2,378 |
-| The same with `dates unaware` | 38 | 40 | 1,473 | 1,473 |
-| `late sleep cancel undo` | 59 | 65 | 1,211 | 1,227 |
-
-Most of the rise in 300 seeds is chance, as each added call changes the rest of its seed. But some is real: over all mixes at 1,000 seeds it is 0.6%.
-A variant that cancelled only if a node had called the shard down, and tried the farewell again each minute, kept within those four bounds and exceeded two others.
-We then raised the bounds to the new counts. An independent reader judged that a weaker test, so the bounds were put back and the fix was taken out.
-
-The patch also narrows the check's exception for a shard that is down, and does that inexactly. It notes a stream's last search by any copy, where it needs that of the copy which sent the write.
-So the check takes the second case for a new one at some seeds, such as 936 of `copy late sleep forget restore old`. With the patch, the story `farewell-to-a-dead-shard` no longer needs its farewell either.
+| Seed | Mix | Case |
+|--:|---|---|
+| 1813 | The one with `parts` and `fences` | 1. The farewell was lost on its way, just after its shard had opened. |
+| 2767, and 2878 unlinked | Those with `restore` and `fast` | 2. The older copy's own writes had raised its floor above the later write. |
+| 815 unlinked | `copy late sleep recover tables setback`, also with `dates` | 6 |
+| 2974 unlinked | `late sleep restore undo tables parts putback`, also with `dates` | The file's first result ever came just before the restore, and was saved after it, so no farewell seemed due. |
 
 **Tried for the second case: a cancel if the record shows another copy's claim for an ended write.** [This patch](../runs/cancel-after-a-rivals-claim.patch) is for Go's machine as it was before it had any such cancel.
 It passed the order check in 300 seeds of each mix without that exception, for two writes of one home and two streams. It failed it at seed 874 of a mix with `putback`, where a recovery had lost the other copy's claim.
-It also expired an unsent write of the copy that was ahead, at seed 109 of a mix with `relapse`, and it exceeds the bounds as the first patch does.
+It also expired an unsent write of the copy that was ahead, at seed 109 of a mix with `relapse`. So it was not kept.
 
 The fourth case has two histories, by reasoning. A later write under another stream of the device's name is in the shard, and the record has no farewell. Either an older library sent it from this file, or another outbox of that name did.
-Nothing links two streams to one file, and in the second history the write is unsent and must apply. Nothing was tried for the third and the fifth.
+Nothing links two streams to one file, and in the second history the write is unsent and must apply. Nothing was tried for the other cases.
 
 ## Tests
 
-The stories `undone-and-passed`, `farewell-spares-the-unsent` and `farewell-to-a-dead-shard`, and `checkOrderAcrossCopies` in the random test. The conformance case `outbox-undone-and-passed` plays the scanner's story on real nodes in each language.
+The stories `undone-and-passed`, `farewell-spares-the-unsent`, `farewell-to-a-dead-shard`, `farewell-by-the-next-opening` and `cancel-for-a-dead-shards-farewell`, and `checkOrderAcrossCopies` in the random test. The conformance case `outbox-undone-and-passed` plays the scanner's story on real nodes in each language.

@@ -7,7 +7,7 @@ import (
 	"testing"
 )
 
-func TestAFarewellThatFindsItsShardDown(t *testing.T) {
+func TestAFarewellThatARecoveryLoses(t *testing.T) {
 	w := newWorld(t, 1, 2)
 	d := w.newDevice(file{}).open()
 	key, claims := d.keyApartFromClaims()
@@ -15,13 +15,13 @@ func TestAFarewellThatFindsItsShardDown(t *testing.T) {
 	backup := d.copy()
 	w.drain(minute)
 	w.restore(0)
-	if os.Getenv("CONTROL") == "" {
-		claims.downUntil = w.now + minute
-	}
 	d.open().scan(key)
 	w.drain(5 * second)
 	d.close()
 	w.sleep(minute)
+	if os.Getenv("CONTROL") == "" {
+		w.recover(claims, 0)
+	}
 	w.newDevice(backup).open()
 	w.drain(minute)
 	if log := w.shardOf(key).log; log[len(log)-1].scan == w.scans[0] {

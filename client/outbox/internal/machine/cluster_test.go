@@ -27,6 +27,10 @@ type scan struct {
 	// everApplied counts also what a recovery or a restore has dropped. mayDouble is the design's price.
 	everApplied, mayDouble, cancelled, old bool
 	results                                []*Answer
+	// heldAs is the last id with which it has waited for a cancel that stood in for a farewell.
+	heldAs int64
+	// cost says how such a cancel made it expire, if one did.
+	cost string
 }
 
 // keys has those of all records that the scan changes.
@@ -44,6 +48,8 @@ type record struct {
 	place int
 	// outages has the shards that had been down under the lineage in which it applied.
 	outages []*shard
+	// fenced has those that were closed at that moment.
+	fenced []*shard
 }
 
 type shard struct {
@@ -244,7 +250,7 @@ func (c *cluster) write(id Item, w *scan) Answer {
 		r.answer = refusal(api.Cause_CONDITION_FAILED)
 		return s.add(r)
 	default:
-		c.applied, r.outages = c.applied+1, c.downSinceTheLoss()
+		c.applied, r.outages, r.fenced = c.applied+1, c.downSinceTheLoss(), c.closedNow()
 		r.answer, r.scan, r.place, w.everApplied = Answer{Outcome: "APPLIED"}, w, c.applied, true
 		return s.add(r)
 	}

@@ -96,7 +96,7 @@ func TestTwoDisastersExpireNoBacklog(t *testing.T) {
 				next(w)
 				d.open().drain(minute)
 				w.check()
-				return w.expiredUnsent() > 0
+				return len(w.expiredUnsent()) > 0
 			})
 		})
 	}

@@ -29,7 +29,7 @@
 //     one shares a shard with it, unless their own keys are in the same shard (parts.go).
 //  9. Under each new lineage, and before it sends a write, the file says in its streams' records which writes have ended.
 //     An older copy of the file then gives those no new id, so none that was undone passes a later write (past.go).
-//     While shards are fenced, a cancel in the later write's shard does that work (overdue.go).
+//     While a record is out of reach, a cancel in the later write's shard does that work (overdue.go).
 //
 // A write waits for a token with its name and role. But one that is out of its token's scope would wait for ever, so it is cancelled as any
 // invalid one is. The cancel tells whether a copy has applied under a wider token.

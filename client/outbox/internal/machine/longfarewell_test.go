@@ -31,8 +31,8 @@ func TestAFarewellCoversALongBacklog(t *testing.T) {
 		w.shardOf(stuck).downUntil = 0
 		older.open().drain(hour)
 		w.check()
-		if undone := w.scans[backlog]; len(undone.results) != 2 || claims.timesApplied(undone) > 0 || w.expiredUnsent() > 0 {
-			t.Errorf("behind %d writes, the undone one applied %d times, and %d unsent ones expired", backlog, claims.timesApplied(undone), w.expiredUnsent())
+		if undone := w.scans[backlog]; len(undone.results) != 2 || claims.timesApplied(undone) > 0 || len(w.expiredUnsent()) > 0 {
+			t.Errorf("behind %d writes, the undone one applied %d times, and %d unsent ones expired", backlog, claims.timesApplied(undone), len(w.expiredUnsent()))
 		}
 	}
 }

@@ -11,6 +11,39 @@ func (c *cluster) downSinceTheLoss() []*shard {
 	return slices.DeleteFunc(slices.Clone(c.shards), func(s *shard) bool { return s.downUntil <= max(c.restoredAt, c.recoveredAt) })
 }
 
+func (c *cluster) closedNow() []*shard {
+	return slices.DeleteFunc(slices.Clone(c.shards), func(s *shard) bool { return s.closedUntil <= c.now })
+}
+
+// searchBy is one opening's search for a stream in a shard.
+type searchBy struct {
+	life   *transcript
+	stream string
+	shard  *shard
+}
+
+// searches has the time of each such search, and of the last one by the opening that then claimed an id.
+type searches struct {
+	searchedAt  map[searchBy]int64
+	searchedFor map[Item]int64
+}
+
+func (w *world) noteSearches(life *transcript, call Call, scans []*scan, r *Reply) {
+	for i, id := range call.Items {
+		if call.Kind == Look && id.Lineage == "" && r != nil && i < len(r.Answers) && !isAway(r.Answers[i]) {
+			w.searchedAt[searchBy{life, id.Client, w.shardOf(scans[i].key)}] = w.now
+		}
+	}
+}
+
+func (d *device) noteClaim(call Call) {
+	if c := parseClaim(call.Event); call.Kind == Claim && !c.farewell {
+		for i, number := range c.numbers {
+			d.searchedFor[Item{Client: call.Stream, Seq: c.seq + int64(i)}] = d.searchedAt[searchBy{d.life, call.Stream, d.shardOf(d.rows[number].Key)}]
+		}
+	}
+}
+
 // checkOrderAcrossCopies holds that no copy of the file sends a write behind a later one of its queue, also if that write
 // has ended in a history that is gone. It passes over the cases that journal/bugs/undone-write-passes-a-later-one.md leaves open.
 func (w *world) checkOrderAcrossCopies() {
@@ -31,9 +64,12 @@ func (w *world) checkOrderAcrossCopies() {
 			// The two share a shard only by a part, and the earlier one's home was recovered once both had applied.
 			home := w.shardOf(earlier.key)
 			undoneAlone := home != w.shardOf(s.key) && home.recoveredAt >= first.at
-			// While shards are fenced, a cancel stands in for the farewell. It is made only in the later write's home.
-			fenced := w.fencedFor > 0 && home != w.shardOf(s.key)
-			if !claimedFirst && !farewellLost && !claimsDown && !undoneAlone && !fenced {
+			// The cancel that stands in for a farewell is made only in the later write's home.
+			cancelledElsewhere := (claimsDown || slices.Contains(first.fenced, claims)) && home != w.shardOf(s.key)
+			// Nor does it stop an older copy that runs at the same time, and has searched already.
+			searched := w.searchedFor[Item{Client: second.client, Seq: second.seq}]
+			searchedFirst := claimsDown && searched != 0 && searched <= first.at
+			if !claimedFirst && !farewellLost && !undoneAlone && !cancelledElsewhere && !searchedFirst {
 				w.t.Fatalf("%s applied before %s, which an older copy of the file then sent", s.name, earlier.name)
 			}
 		}

@@ -2,7 +2,7 @@ package machine
 
 import "slices"
 
-// A restored or recovered shard is fenced for a while, so a farewell often can't be made at once. Other shards may serve meanwhile, and
+// A farewell can't be made while its shard is down, or fenced after a restore or a recovery. Other shards may serve meanwhile, and
 // their writes must not wait. So until the farewell is made, the file cancels a new id of that stream in each shard before it sends
 // a later write there. An older copy's search takes the cancel for a sign.
 
@@ -20,12 +20,12 @@ func (m *Machine) noteFence(a *Answer) {
 // owedCancel returns a stream that needs such a cancel before l's writes leave, or nil. The cancel would be a false sign of
 // that stream's unsent writes in the shard, so there is none while it has such writes, or may get them.
 func (m *Machine) owedCancel(l *lane) *stream {
-	if m.toldUnder == m.lineage || m.fencedUnder != m.lineage {
+	if m.toldUnder == m.lineage {
 		return nil
 	}
 	for _, s := range m.ended {
-		overdue := s.toldUnder != m.lineage && s.cancelledIn[l.shard] != m.lineage
-		if overdue && s != m.own && !slices.ContainsFunc(l.writes, func(e *entry) bool { return e.stream == s }) {
+		overdue := s.toldUnder != m.lineage && (m.fencedUnder == m.lineage || s.misses >= maxMisses)
+		if overdue && s.cancelledIn[l.shard] != m.lineage && s != m.own && !slices.ContainsFunc(l.writes, func(e *entry) bool { return e.stream == s }) {
 			return s
 		}
 	}

@@ -91,6 +91,8 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 	play(t, 39, "copy late sleep recover restore tables relapse")
 	play(t, 57, "copy late sleep forget recover restore tables relapse")
 	play(t, 154, "copy late sleep recover restore relapse")
+	// In this, the order's check took a later search by the newer copy for that of the copy which sent the write.
+	play(t, 936, "copy late sleep forget restore old")
 }
 
 type seeded struct {

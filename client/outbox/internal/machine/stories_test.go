@@ -317,6 +317,20 @@ var stories = []story{
 		w.drain(second)
 		w.newDevice(backup).open()
 	}, "APPLIED,EXPIRED APPLIED APPLIED"},
+	{"farewell-by-the-next-opening", "As before, but the later writes have another shard, so only that farewell stops the older copy.", func(w *world, d *device) {
+		key, claims := d.keyApartFromClaims()
+		later := map[string]string{here: there, there: here}[key]
+		d.scanOffline(key)
+		backup := d.copy()
+		w.drain(5 * second)
+		w.restore(0)
+		claims.downUntil = w.now + 6*second
+		d.open().scan(later)
+		w.drain(minute)
+		d.open().scan(later)
+		w.drain(second)
+		w.newDevice(backup).open()
+	}, "APPLIED,EXPIRED APPLIED APPLIED"},
 	{"farewell-outlasts-a-restore", "The device is on while a restore runs, and its farewell's shard has no owner at first. The farewell is made once the cluster opens.", func(w *world, d *device) {
 		key, claims := d.keyApartFromClaims()
 		d.scanOffline(key)
@@ -351,6 +365,34 @@ var stories = []story{
 		w.sleep(minute)
 		w.newDevice(backup).open()
 	}, "APPLIED,EXPIRED APPLIED APPLIED"},
+	{"cancel-for-a-dead-shards-farewell", "A farewell's shard is dead, and the device is never opened again. The cancel stops the older copy.", func(w *world, d *device) {
+		key, claims := d.keyApartFromClaims()
+		d.scanOffline(key)
+		backup := d.copy()
+		w.drain(5 * second)
+		w.restore(0)
+		claims.downUntil = w.now + minute
+		d.open().scan(key)
+		w.drain(second)
+		d.close()
+		w.sleep(minute)
+		w.newDevice(backup).open()
+	}, "APPLIED,EXPIRED APPLIED"},
+	{"cancel-misleads-a-newer-copy", "That cancel's price: an older copy makes it, and an unsent write of the newer copy takes it for a sign.", func(w *world, d *device) {
+		key, claims := d.keyApartFromClaims()
+		d.scanOffline(key)
+		w.drain(5 * second)
+		backup := d.copy()
+		w.sleep(minute)
+		d.scanOffline(key)
+		d.close()
+		w.restore(0)
+		claims.downUntil = w.now + minute
+		w.newDevice(backup).open().scan(key)
+		w.drain(second)
+		w.sleep(minute)
+		d.open()
+	}, "APPLIED EXPIRED APPLIED"},
 	{"cancels-for-a-farewell-are-dropped", "A gateway drops that cancel. The write leaves after some tries.", func(w *world, d *device) {
 		key, claims := d.keyApartFromClaims()
 		d.scanOffline(key)

@@ -43,6 +43,9 @@ type world struct {
 	intercept   func(Call) (r *Reply, taken bool)
 	maxInFlight int64
 	calls       map[string]int
+	searches
+	// standIns has the ids of the cancels that have stood in for farewells which were given up.
+	standIns []Item
 }
 
 type timer struct {
@@ -53,6 +56,7 @@ type timer struct {
 func newWorld(t testing.TB, seed uint64, shards int) *world {
 	w := &world{t: t, rand: rand.New(rand.NewPCG(seed, 1)), roundTrip: 30 * millisecond, maxInFlight: 1000, calls: map[string]int{}}
 	w.cluster = cluster{dates: newDates(shards), now: 1_800_000_000 * second, window: 15 * minute, keep: day, missed: map[*scan]bool{}}
+	w.searches = searches{map[searchBy]int64{}, map[Item]int64{}}
 	for range shards {
 		w.shards = append(w.shards, &shard{latest: map[string]int64{}, byID: map[Item]int{}})
 	}
@@ -246,6 +250,7 @@ func (d *device) step() {
 		s := d.rows[save.Number].scan
 		s.stream = save.Stream
 		if d.rows[save.Number] = (row{save.Write, s}); save.Result != nil {
+			d.noteCost(s, save)
 			s.results, d.ended = append(s.results, save.Result), append(d.ended, s)
 			delete(d.rows, save.Number)
 		}
@@ -269,10 +274,12 @@ func (d *device) call(call Call) {
 		}
 		if call.Kind == Cancel && item.Client != cmp.Or(r.Client, r.Stream) {
 			d.checkAllHaveEnded(item.Client, d.shardOf(r.Key))
+			d.noteStandIn(item, d.shardOf(r.Key))
 		} else if call.Kind != Look && (r.Seq != item.Seq || r.Void || r.Lineage != item.Lineage || cmp.Or(r.Client, r.Stream) != item.Client) {
 			d.t.Fatalf("%s left as %+v, and the file has %+v", r.scan.name, item, r.Write)
 		}
 	}
+	d.noteClaim(call)
 	answer := func(delay int64, r *Reply) {
 		d.after(delay, func() {
 			if d.life == life {
@@ -300,6 +307,7 @@ func (d *device) call(call Call) {
 		if r := d.respond(call, scans); d.offline || d.befalls(call.Kind, d.loss) {
 			answer(second, nil)
 		} else {
+			d.noteSearches(life, call, scans, r)
 			answer(d.roundTrip/2, r)
 		}
 	})

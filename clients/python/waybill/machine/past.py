@@ -60,11 +60,11 @@ def note_fence(m: State, answer: Answer | None) -> None:
 
 def owed_cancel(m: State, lane: Lane) -> Record | None:
     """A stream whose farewell is not yet made, and which needs a cancel in the lane's shard. That would be a false sign of its unsent writes there."""
-    if m.told_under == m.lineage or m.fenced_under != m.lineage:
+    if m.told_under == m.lineage:
         return None
     for record in m.ended:
-        overdue = record.told_under != m.lineage and record.cancelled_in.get(lane.shard) != m.lineage
-        if overdue and record is not m.own and all(e.record is not record for e in lane.writes):
+        overdue = record.told_under != m.lineage and (m.fenced_under == m.lineage or record.misses >= MAX_MISSES)
+        if overdue and record.cancelled_in.get(lane.shard) != m.lineage and record is not m.own and all(e.record is not record for e in lane.writes):
             return record
     return None
 

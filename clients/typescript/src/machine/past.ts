@@ -79,11 +79,11 @@ export class Past {
   /** A stream whose farewell is not yet made, and which needs a cancel in the lane's shard. That would be a false sign of its unsent writes there. */
   owedCancel(l: Lane): Stream | undefined {
     const { lineage, own } = this.m;
-    const isOverdue = (s: Stream): boolean => s.toldUnder !== lineage && s.cancelledIn.get(l.shard) !== lineage;
-    if (this.#toldUnder === lineage || this.fencedUnder !== lineage) {
+    const isOverdue = (s: Stream): boolean => s.toldUnder !== lineage && (this.fencedUnder === lineage || s.misses >= maxMisses);
+    if (this.#toldUnder === lineage) {
       return undefined;
     }
-    return this.ended.find((s) => isOverdue(s) && s !== own && l.writes.every((e) => e.stream !== s));
+    return this.ended.find((s) => isOverdue(s) && s.cancelledIn.get(l.shard) !== lineage && s !== own && l.writes.every((e) => e.stream !== s));
   }
 
   /** It lists the stream's unsettled writes up to the last that has ended, and then the number after that. */

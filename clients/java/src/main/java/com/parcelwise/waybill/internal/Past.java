@@ -108,12 +108,12 @@ final class Past {
     /** A stream whose farewell is not yet made, and which needs a cancel in the lane's shard. That would be a false sign of its unsent writes there. */
     Stream owedCancel(Lane lane) {
         String lineage = machine.contact.lineage;
-        if (toldUnder.equals(lineage) || !fencedUnder.equals(lineage)) {
+        if (toldUnder.equals(lineage)) {
             return null;
         }
         for (Stream stream : ended) {
-            boolean overdue = !stream.toldUnder.equals(lineage) && !lineage.equals(stream.cancelledIn.get(lane.shard));
-            if (overdue && stream != machine.own && !hasWriteOf(lane, stream)) {
+            boolean overdue = !stream.toldUnder.equals(lineage) && (fencedUnder.equals(lineage) || stream.misses >= MAX_MISSES);
+            if (overdue && !lineage.equals(stream.cancelledIn.get(lane.shard)) && stream != machine.own && !hasWriteOf(lane, stream)) {
                 return stream;
             }
         }
