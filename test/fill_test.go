@@ -122,3 +122,34 @@ func TestARecoveryWaitsForASoundCopyThatIsTooOldToGiveEvents(t *testing.T) {
 	q.restart(q.Node("n3"))
 	q.requireEveryReplicaWhole()
 }
+
+// Each copy came in a snapshot, which leaves its events in the tree, and has since lost another event.
+func TestCopiesWithBadBlocksAmongCopiedEventsMendEachOther(t *testing.T) {
+	q := newQueuesToFill(t)
+	var keys []string
+	for i := range q.Nodes() {
+		keys = append(keys, queueKey(0, fmt.Sprint("apart/", i, "/")))
+		q.add(keys[i])
+		// This ends the pack, so the next event is in another.
+		_, err := q.hub.Write(t.Context(), keys[i], client.Append("long-padding", strings.Repeat("x", 20000)))
+		require.NoError(t, err)
+	}
+	q.addAndSave(queueKey(0, "later/"), q.Nodes()...)
+	for _, node := range q.Nodes() {
+		require.NoError(t, node.Stop())
+		require.NoError(t, os.RemoveAll(filepath.Join(node.Dir, "data")))
+		q.restart(node)
+		q.requireEveryReplicaWhole()
+	}
+	for _, node := range q.Nodes() {
+		require.NoError(t, node.Stop())
+	}
+	for i, node := range q.Nodes() {
+		q.spoilEvent(node, q.events[keys[i]])
+	}
+	q.restartAll()
+	for _, node := range q.Nodes() {
+		q.awaitLogged(node, "a block of the store cannot be read")
+	}
+	q.requireEveryReplicaWhole()
+}

@@ -62,6 +62,17 @@ func HistoryOf(head []byte, name string, lineage uint64) History {
 	return decodeField(head, codec.View(name)).history(lineage)
 }
 
+// Histories describes all those of a whole head, which may be a private record's.
+func Histories(head []byte) map[string]History {
+	all := map[string]History{}
+	for r := codec.NewReader(fieldsOf(head)); r.More() && head[0] != OpaqueMark; {
+		if f := readField(&r); f.kind == history {
+			all[string(f.name)] = f.history(f.notes.lineage)
+		}
+	}
+	return all
+}
+
 func (f field) history(lineage uint64) History {
 	if f.kind != history {
 		return History{First: 1}

@@ -142,6 +142,7 @@
 //
 // The scrub then follows every pointer, and so does the receiver of a snapshot before it installs that (holes.go).
 // A pointer that finds no events costs only its shard. A bad pack of an event file leaves no more than such pointers.
+// A bad pack of events in the tree costs only events too, unless it may have had a cut that hides some (remains.go).
 //
 // # Locks
 //

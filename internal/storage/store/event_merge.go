@@ -26,7 +26,7 @@ func (v *survey) planEventMerges() {
 	saved, staged := v.files.splitOffStaged()
 	runs := saved.runs()
 	// Where a bad pack is passed over, a dead event of an older run could take the place of the live one.
-	v.pausesMerges = len(v.slotsLostOnlyInFiles()) > 0
+	v.pausesMerges = len(v.lostSlotsWithRemains()) > 0
 	for i := len(runs) - 1; i > 0; i-- {
 		merged := runs[i]
 		if first, _ := slices.BinarySearchFunc(runs[:i], merged[0].lowest, func(run eventFiles, origin uint64) int {

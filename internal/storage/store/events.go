@@ -92,6 +92,9 @@ func (p *page) fillFromBuffers() {
 
 func (r *reading) fillFromSegments(packs table.Reader, p *page, end uint64) error {
 	record, field := &point{r.slot, codec.View(p.key)}, codec.View(p.field)
+	if r.remains == allButEvents {
+		return r.fillByCursors(packs, p, record)
+	}
 	probes, hash := newProbeSet(), record.hash()
 	defer probes.release()
 	keys := probes.keysFor(*record, field, p.next, p.last, end)
@@ -119,6 +122,16 @@ func (r *reading) fillFromSegments(packs table.Reader, p *page, end uint64) erro
 		return err
 	}
 	return r.fillFromProbes(packs, p, record, probes)
+}
+
+// fillByCursors passes over bad packs. It reads the record from its start.
+func (r *reading) fillByCursors(packs table.Reader, p *page, record *point) error {
+	resolver := &pageResolver{reading: r, packs: packs, page: p, record: record}
+	err := r.store.eachRow(r.segments, span{*record, record.next()}, withEvents, func(sum *row) error { return sum.eachStretch(resolver.add) })
+	if err != nil {
+		return err
+	}
+	return resolver.flush()
 }
 
 // fillFromLatestHead spares a page of the latest events all older segments, if the newest head was just read. No other segment can hide its events.

@@ -116,10 +116,14 @@ func (s *snapshot) writeRows(out *frameWriter) error {
 		if out.frame = r.appendTo(out.frame); out.err != nil {
 			return out.err
 		}
-		return r.eachStretch(func(next *stretch) error {
+		follow := func(next *stretch) error {
 			key, field = r.key, next.field
 			return events.resolveAround(&r.point, next, writeStretch, missing)
-		})
+		}
+		if s.remains == allButEvents {
+			return r.eachStretchOrGap(follow, func(field []byte, h *hole) error { return s.fill.fillHole(r.key, field, h, writeStretch) })
+		}
+		return r.eachStretch(follow)
 	})
 }
 

@@ -207,6 +207,7 @@ func (s *Store) followPointers(rest span, pick func(*liveSlots) []slot, did func
 			return append(v.treeWithin(part), v.files.within(part)...)
 		})
 		w := pointerWalk{tree: those(held, (*segment).inTree), files: live.view.files, slots: pick(live), limit: s.sizes.fullCell() / 4, did: did}
+		w.withGaps = live.view.slotsOf(func(t tenancy) bool { return t.remains == allButEvents })
 		end, err := s.walkPointers(&w, part, visit)
 		err = s.blame(err)
 		if s.release(held); err != nil {
@@ -221,8 +222,8 @@ func (s *Store) followPointers(rest span, pick func(*liveSlots) []slot, did func
 type pointerWalk struct {
 	tree  []*segment
 	files eventFiles
-	// slots are in order.
-	slots []slot
+	// slots are in order. So are withGaps, which may also lack events that nothing points to.
+	slots, withGaps []slot
 	// limit is the work after which it ends at the next record.
 	limit int
 	did   func(int) error
@@ -257,7 +258,9 @@ func (s *Store) walkPointers(w *pointerWalk, part span, visit holeVisitor) (end 
 		if err := count(len(sum.value) + itemWeight); err != nil || !anyBetween(w.slots, sum.slot, sum.slot) {
 			return err
 		}
-		record = &sum.point
+		if record = &sum.point; anyBetween(w.withGaps, sum.slot, sum.slot) {
+			return sum.eachStretchOrGap(follow, func(field []byte, h *hole) error { return visit(record, field, h) })
+		}
 		return sum.eachStretch(follow)
 	})
 	if errors.Is(err, errEnough) {

@@ -176,7 +176,7 @@ func TestAShardWithHolesKeepsAllTheRest(t *testing.T) {
 func TestAShardWithABadBlockHasNoRemains(t *testing.T) {
 	t.Parallel()
 	d, _ := spoiltDepot(t)
-	d.view.markLost(func(slot) bool { return true }, false)
+	d.view.markLost(func(slot) bool { return true }, 0)
 	require.False(t, d.LacksOnlyEvents(0))
 	remains := d.ExportRemains(0, noFill)
 	defer remains.Close()
@@ -247,7 +247,7 @@ func TestNoRunsAreMergedOverABadBlockOfAShardWithRemains(t *testing.T) {
 	for range 8 {
 		d.scan(0, 60)
 	}
-	d.view.markLost(func(slot slot) bool { return slot == d.view.shards[0].slot }, true)
+	d.view.markLost(func(slot slot) bool { return slot == d.view.shards[0].slot }, d.view.files[0].main.Number)
 	tidyFully(t, d.Store)
 	require.Zero(t, d.Tidied().Runs)
 	require.NoError(t, d.Replace([]state.Replacement{{Summary: state.Summary{Shard: 0}}}))

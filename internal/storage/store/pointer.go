@@ -191,7 +191,7 @@ func (r *pageResolver) flush() error {
 		defer r.store.releaseInBackground([]*segment{file})
 		probes.add(r.store, file.main, *r.record, probes.keysFor(*r.record, to.field, to.first, to.last(), to.last()+1))
 	}
-	if r.onlyInFiles {
+	if r.remains != noRemains {
 		return r.followByCursors(pending)
 	}
 	err := probes.fetch(r.packs, func(*probe) bool { return true })

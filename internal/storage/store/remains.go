@@ -1,7 +1,9 @@
 package store
 
 import (
+	"bytes"
 	"errors"
+	"slices"
 
 	"github.com/parcelwise/waybill/api"
 	"github.com/parcelwise/waybill/internal/base/codec"
@@ -12,7 +14,74 @@ import (
 
 // Copies of a shard may have different holes. So one that lacks only events can still give what it has to another.
 
-func (t tenancy) hasRemains() bool { return !t.lost || t.onlyInFiles }
+// remains are what bad packs have surely left of a slot. A higher value is more.
+type remains uint8
+
+const (
+	noRemains remains = iota
+	// allButEvents has all heads and completion records, and every cut that hides something. Only the heads tell which events it lacks.
+	allButEvents
+	// allButEventFiles has all of the tree.
+	allButEventFiles
+)
+
+func (t tenancy) hasRemains() bool { return !t.lost || t.remains != noRemains }
+
+// remainsDespite returns what is left of a slot if one table is bad.
+func (v *view) remainsDespite(bad uint64, slot slot) remains {
+	if slices.ContainsFunc(v.files, func(file *segment) bool {
+		return file.main.Number == bad || file.patch != nil && file.patch.Number == bad
+	}) {
+		return allButEventFiles
+	}
+	// Without a cut, deleted events would come back from older segments.
+	segments := v.ofSlot(slot)
+	at := slices.IndexFunc(segments, func(in *segment) bool { return in.events != nil && in.events.Number == bad })
+	if at >= 0 && (segments[at].cuts == 0 || at == len(segments)-1) {
+		return allButEvents
+	}
+	return noRemains
+}
+
+// eachStretchOrGap is eachStretch, and also visits in their places the positions that the row's head has and no stretch does.
+func (sum *row) eachStretchOrGap(visit func(*stretch) error, missing func(field []byte, h *hole) error) error {
+	// unseen has what is still to come of each history.
+	var unseen []stretch
+	for field, history := range fields.Histories(sum.value) {
+		unseen = append(unseen, stretch{field: []byte(field), first: history.First, count: history.Length + 1 - history.First})
+	}
+	slices.SortFunc(unseen, func(a, b stretch) int { return compareNames(a.field, b.field) })
+	passTo := func(position uint64) (passed stretch) {
+		u := &unseen[0]
+		passed = stretch{field: u.field, first: u.first, count: min(max(position, u.first)-u.first, u.count)}
+		u.first, u.count = u.first+passed.count, u.count-passed.count
+		return passed
+	}
+	lacks := func(gap stretch) error {
+		if gap.count == 0 {
+			return nil
+		}
+		return missing(gap.field, &hole{sum.slot, gap.first, gap.last()})
+	}
+	err := sum.eachStretch(func(s *stretch) error {
+		for ; len(unseen) > 0 && compareNames(unseen[0].field, s.field) < 0; unseen = unseen[1:] {
+			if err := lacks(unseen[0]); err != nil {
+				return err
+			}
+		}
+		if len(unseen) > 0 && bytes.Equal(unseen[0].field, s.field) {
+			if err := lacks(passTo(s.first)); err != nil {
+				return err
+			}
+			passTo(s.last() + 1)
+		}
+		return visit(s)
+	})
+	for ; err == nil && len(unseen) > 0; unseen = unseen[1:] {
+		err = lacks(unseen[0])
+	}
+	return err
+}
 
 // HasRemains reports whether a shard is whole, or lacks only events.
 func (s *Store) HasRemains(shard uint32) bool { return s.current().shards[shard].hasRemains() }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"slices"
 	"strings"
 
@@ -22,14 +23,16 @@ import (
 //
 // The second name keeps the table on the disk until no shard is lost.
 //
-// A shard that has lost only packs of event files still has all its heads, pointers and completion records. An empty file
-// says so, and it then counts as a shard with holes (remains.go). Nothing passes over its other bad packs until that file is gone.
+// A shard that has lost only events, or pointers to them, still has all its heads and completion records. An empty file
+// says so, and it then counts as a shard with holes (remains.go). Nothing passes over worse damage to it until that file is gone.
 const (
 	suspectPrefix = "damaged-"
 	// suspectSlot names an empty file, for a bad block in an older layout.
-	suspectSlot       = suspectPrefix + "slot-%d"
-	onlyInFilesOfSlot = "bad-events-in-slot-%d"
+	suspectSlot = suspectPrefix + "slot-%d"
 )
+
+// remainsOfSlot names the empty file for each kind of remains.
+var remainsOfSlot = map[remains]string{allButEvents: "bad-tree-events-in-slot-%d", allButEventFiles: "bad-events-in-slot-%d"}
 
 // blame makes the store fail if err is damage, and returns the error for the store's caller.
 func (s *Store) blame(err error) error {
@@ -71,20 +74,19 @@ func (s *Store) harmless(err error) bool {
 		return false
 	}
 	live := s.live()
-	inUse, withRemains := slices.Concat(live.view.soundSlots(), live.staged, live.pinned), live.view.slotsLostOnlyInFiles()
-	if slices.ContainsFunc(live.view.files, func(file *segment) bool { return file.main.Number == damage.Number }) {
-		inUse = slices.DeleteFunc(inUse, func(slot slot) bool { return anyBetween(withRemains, slot, slot) })
-	} else {
-		inUse = append(inUse, withRemains...)
-	}
+	expecting := live.view.slotsOf(func(t tenancy) bool {
+		return t.remains != noRemains && mayHold(damage, t.slot) && live.view.remainsDespite(damage.Number, t.slot) >= t.remains
+	})
+	inUse := slices.Concat(live.view.soundSlots(), live.staged, live.pinned, live.view.lostSlotsWithRemains())
+	inUse = slices.DeleteFunc(inUse, func(slot slot) bool { return anyBetween(expecting, slot, slot) })
 	return !slices.ContainsFunc(inUse, func(slot slot) bool { return mayHold(damage, slot) })
 }
 
 // soundSlots returns in order those of the shards that are not lost.
 func (v *view) soundSlots() []slot { return v.slotsOf(func(t tenancy) bool { return !t.lost }) }
 
-func (v *view) slotsLostOnlyInFiles() []slot {
-	return v.slotsOf(func(t tenancy) bool { return t.onlyInFiles })
+func (v *view) lostSlotsWithRemains() []slot {
+	return v.slotsOf(func(t tenancy) bool { return t.remains != noRemains })
 }
 
 // wholeSlots also leaves out those that are known to have holes.
@@ -104,13 +106,15 @@ func (v *view) slotsOf(counts func(tenancy) bool) (slots []slot) {
 func (s *Store) salvage(names []string) error {
 	s.salvaged = slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !strings.HasPrefix(name, suspectPrefix) })
 	for shard, t := range s.view.shards {
-		if t.lost && slices.Contains(names, fmt.Sprintf(onlyInFilesOfSlot, t.slot)) {
-			t.onlyInFiles, t.hasHoles = true, true
-			s.view.shards[shard] = t
+		for _, left := range [...]remains{allButEventFiles, allButEvents} { // After a crash there may be both files.
+			if t.lost && slices.Contains(names, fmt.Sprintf(remainsOfSlot[left], t.slot)) {
+				t.remains, t.hasHoles = left, true
+				s.view.shards[shard] = t
+			}
 		}
 	}
 	if len(s.salvaged) == 0 {
-		return s.noteLostOnlyInFiles(names)
+		return s.noteRemains(names)
 	}
 	sound := len(s.view.soundSlots())
 	for _, in := range s.view.all() {
@@ -119,7 +123,7 @@ func (s *Store) salvage(names []string) error {
 				continue
 			}
 			err := checkTable(t, nil, func(damage *table.Damage) bool {
-				s.view.markLost(func(slot slot) bool { return mayHold(damage, slot) }, in.isEventFile())
+				s.view.markLost(func(slot slot) bool { return mayHold(damage, slot) }, t.Number)
 				return true
 			})
 			if err != nil {
@@ -133,21 +137,26 @@ func (s *Store) salvage(names []string) error {
 	if lost := sound - len(s.view.soundSlots()); lost > 0 {
 		s.log.Warn("a block of the store cannot be read, so its shards will be copied from other nodes", "shards", lost)
 	}
-	if err := s.noteLostOnlyInFiles(names); err != nil {
+	if err := s.noteRemains(names); err != nil {
 		return err
 	}
 	return s.forgetSalvaged()
 }
 
-// noteLostOnlyInFiles makes the folder, which has some names, agree with the view. That is durable before any merge runs.
-func (s *Store) noteLostOnlyInFiles(names []string) error {
+// noteRemains makes the folder, which has some names, agree with the view. That is durable before any merge runs.
+func (s *Store) noteRemains(names []string) error {
 	stale := slices.DeleteFunc(slices.Clone(names), func(name string) bool {
-		_, err := fmt.Sscanf(name, onlyInFilesOfSlot, new(slot))
-		return err != nil
+		_, notTree := fmt.Sscanf(name, remainsOfSlot[allButEvents], new(slot))
+		_, notFiles := fmt.Sscanf(name, remainsOfSlot[allButEventFiles], new(slot))
+		return notTree != nil && notFiles != nil
 	})
 	changed := false
-	for _, slot := range s.view.slotsLostOnlyInFiles() {
-		name := fmt.Sprintf(onlyInFilesOfSlot, slot)
+	for _, shard := range slices.Sorted(maps.Keys(s.view.shards)) {
+		t := s.view.shards[shard]
+		if t.remains == noRemains {
+			continue
+		}
+		name := fmt.Sprintf(remainsOfSlot[t.remains], t.slot)
 		if at := slices.Index(stale, name); at >= 0 {
 			stale = slices.Delete(stale, at, at+1)
 		} else if err := s.createEmpty(name); err != nil {
@@ -174,7 +183,7 @@ func (s *Store) salvageOld() error {
 		out := newFrameWriter(io.Discard, s.sizes.frame)
 		err := errors.Join(all.writeRecords(out), all.writeRows(out))
 		if _, failing = errors.AsType[*legacy.Damage](err); failing {
-			s.view.markLost(func(slot slot) bool { return slot == tried }, false)
+			s.view.markLost(func(slot slot) bool { return slot == tried }, 0)
 		} else if err != nil {
 			return err
 		}
@@ -183,11 +192,14 @@ func (s *Store) salvageOld() error {
 	return nil
 }
 
-func (v *view) markLost(isLost func(slot) bool, inEventFile bool) {
+// markLost takes the number of the bad table, or 0 for one of an older layout.
+func (v *view) markLost(isLost func(slot) bool, bad uint64) {
 	for shard, t := range v.shards {
 		if isLost(t.slot) {
-			t.onlyInFiles = inEventFile && t.hasRemains()
-			t.hasHoles = t.hasHoles || t.onlyInFiles
+			if left := v.remainsDespite(bad, t.slot); !t.lost || left < t.remains {
+				t.remains = left
+			}
+			t.hasHoles = t.hasHoles || t.remains != noRemains
 			t.lost = true
 			v.shards[shard] = t
 		}

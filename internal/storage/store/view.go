@@ -24,8 +24,9 @@ type view struct {
 type tenancy struct {
 	slot slot
 	// lost means that some of the slot's packs are missing: see salvage.go.
-	// onlyInFiles means that all those are packs of event files, and so are no more than holes. It is not in the manifest.
-	lost, onlyInFiles bool
+	lost bool
+	// remains is what a lost slot is sure to have all the same. It is not in the manifest.
+	remains remains
 	// hasHoles means that some of its pointers find no events, and givenUp that it is to be replaced for that: see holes.go.
 	// Neither is in the manifest.
 	hasHoles, givenUp bool
