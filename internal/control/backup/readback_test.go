@@ -34,6 +34,7 @@ func (b *slowBucket) Get(ctx context.Context, name string) ([]byte, error) {
 type longSeries struct {
 	archive.Series
 	t          *testing.T
+	dir        string
 	slow       *slowBucket
 	cut        archive.Cut
 	log, parts []string
@@ -41,9 +42,10 @@ type longSeries struct {
 
 func newLongSeries(t *testing.T) *longSeries {
 	const stamp, objects = 1e15, 8 * archive.Readers
-	folder, err := bucket.Open(t.TempDir())
+	dir := t.TempDir()
+	folder, err := bucket.Open(dir)
 	require.NoError(t, err)
-	s := &longSeries{t: t, slow: &slowBucket{folder, 15 * time.Second}}
+	s := &longSeries{t: t, dir: dir, slow: &slowBucket{folder, 15 * time.Second}}
 	s.Series = archive.Series{Bucket: s.slow, Cluster: "c", Name: archive.Following}
 	for i := range uint64(objects) {
 		var runs archive.Runs

@@ -74,6 +74,8 @@ type taker struct {
 	tokenKeys    []string
 	certificates pki.Certificates
 	tokenless    bool
+	// dates are the listing's alone (watch.go).
+	dates archive.Dates
 	// foundUndone is set from when a pass has seen shards go back until keepWarning has noticed.
 	foundUndone atomic.Bool
 

@@ -16,7 +16,7 @@ import (
 // A check runs again after least, or after rest times as long as it took, so that its share of the destination stays small.
 type check struct {
 	least, rest time.Duration
-	// reads is false if it only looks for the objects' names and sizes.
+	// reads is false if it reads only the objects that the list shows to have been written again.
 	reads bool
 }
 
@@ -55,7 +55,7 @@ func (t *taker) check(ctx context.Context, reads bool) error {
 	if err == nil && reads {
 		needs, err = t.readBack(ctx, plan)
 	} else if err == nil {
-		err = plan.Audit(ctx, t.noteDamaged)
+		err = plan.Audit(ctx, &t.dates, t.noteDamaged)
 	}
 
 	t.mu.Lock()

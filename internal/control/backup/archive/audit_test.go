@@ -34,7 +34,7 @@ func TestAListShowsWhatIsCutShort(t *testing.T) {
 	require.NoError(t, err)
 	var bad []*Image
 	audit := func() error {
-		return plan.Audit(t.Context(), func(image *Image, _ error) { bad = append(bad, image) })
+		return plan.Audit(t.Context(), new(Dates), func(image *Image, _ error) { bad = append(bad, image) })
 	}
 	require.NoError(t, audit())
 	require.Empty(t, bad)

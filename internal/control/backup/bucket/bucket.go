@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"strings"
+	"time"
 )
 
 // Bucket is where backups are. Names have slashes, like paths.
@@ -33,6 +34,8 @@ type Item struct {
 	// Link marks a symbolic link. Folder and Size are of what it leads to, if anything.
 	Link bool
 	Size int64
+	// Modified is by the destination's clock.
+	Modified time.Time
 	// Fault is why Size is not known, as for a file whose inode is damaged.
 	Fault error
 	// file is nil but in a directory.

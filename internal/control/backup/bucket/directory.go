@@ -103,7 +103,7 @@ func (d directory) List(_ context.Context, folder string) (items []Item, err err
 		link := e.Type() == fs.ModeSymlink
 		switch info, err := os.Stat(filepath.Join(d.path(folder), e.Name())); {
 		case err == nil:
-			items = append(items, Item{Name: e.Name(), Folder: info.IsDir(), Link: link, Size: info.Size(), file: info})
+			items = append(items, Item{Name: e.Name(), Folder: info.IsDir(), Link: link, Size: info.Size(), Modified: info.ModTime(), file: info})
 		case link:
 			items = append(items, Item{Name: e.Name(), Link: true})
 		case e.Type().IsRegular() && MayBeDamage(err):

@@ -175,7 +175,7 @@ func (s *s3) List(ctx context.Context, folder string) (items []Item, err error) 
 		}
 		stalled.Reset(s.patience)
 		if name, isFolder := strings.CutSuffix(strings.TrimPrefix(object.Key, prefix), "/"); name != "" {
-			items = append(items, Item{Name: name, Folder: isFolder, Size: object.Size})
+			items = append(items, Item{Name: name, Folder: isFolder, Size: object.Size, Modified: object.LastModified})
 		}
 	}
 	return items, s.explain(folder, context.Cause(ctx))
