@@ -87,7 +87,7 @@ Each hole costs one round trip, so a shard with very many is slow to mend betwee
 ## What is left
 
 - A node of 1.4.0 that meets a hole still sets its whole store aside. So a harmed replica [waits for its fellows' upgrade](bugs/mending-sets-old-nodes-aside.md), which the third option above had been thought to rule out.
-- A copy with a bad block outside its event files [can't be filled in](bugs/sound-replica-too-far-behind.md).
+- A copy with a bad block among its heads, cuts or completion records [can't be filled in](bugs/sound-replica-too-far-behind.md). One among [the events in its tree](bugs/copied-events-are-not-holes.md) can.
 
 ## Tests that see this kind
 

@@ -1,6 +1,6 @@
 # sound-replica-too-far-behind
 
-**State.** Fixed for copies that lack only events, whether by holes or by bad blocks in event files. Open for bad blocks in the tree, and among completion records.
+**State.** Fixed for copies that lack only events, whether by holes or by bad blocks among their events. Open for bad blocks among heads, cuts and completion records.
 
 **Found by** reading the design for mending [holes](../holes.md).
 
@@ -20,8 +20,7 @@ That also mends a shard whose copies all have such blocks, and saves the rest of
 and says from when writes may be missing. The damaged copies may still have most of those writes. To join them, a store would have to remember the range of keys that it has lost, through all later merges, and take those rows from a copy that has applied exactly as much.
 That was not built. To take the rows from the old copy instead would mix two moments, and could apply a retry or a follow-up twice.
 
-The same holds for the events that a snapshot has left in the tree, as an independent test showed ([its page](copied-events-are-not-holes.md)). Those are all the events of a small shard, and the first 4 MiB of each staged run of a large one, after any move, refill or restore.
-They share their packs with pointers and cuts, so a bad one is more than a hole. To put all of them in event files would give each small shard files of its own, which the staging avoids on purpose. That was not tried.
+The same holds for a bad block that may have had a cut. Other bad blocks among the events in the tree [cost only those events](copied-events-are-not-holes.md).
 
 Version 1.4.0 knows nothing of such shards, and merges past their bad blocks. If a node goes back to it while one is damaged, and is upgraded again, the shard still counts as one with holes. That was seen only by reading.
 
