@@ -110,9 +110,15 @@ func (m *Map) mayVote(shard int, voters Voters) []NodeID {
 }
 
 // wantedKeepers chooses among the nodes that stay. If those are too few for any list, a draining node counts for as long as it may vote.
-// A silent keeper stays one, and no other silent node becomes one.
+// A silent keeper stays one, and no other silent node becomes one. Nor does a joining node, so the others can do without it.
 func (m *Map) wantedKeepers(reports map[NodeID]Report, voters Voters) KeeperList {
-	diskOf := func(n Node) DiskID { return cmp.Or(reports[n.ID].Disk, m.Keepers.List.diskOf(n.ID)) }
+	diskOf := func(n Node) DiskID {
+		kept := m.Keepers.List.diskOf(n.ID)
+		if n.Joining && kept == 0 {
+			return 0
+		}
+		return cmp.Or(reports[n.ID].Disk, kept)
+	}
 	choose := func(nodes []Node) KeeperList {
 		return chooseKeepers(slices.DeleteFunc(nodes, func(n Node) bool { return diskOf(n) == 0 }), diskOf)
 	}

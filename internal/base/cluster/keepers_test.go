@@ -69,6 +69,24 @@ func TestKeepersChangeOnlyOnceEveryNodeKnows(t *testing.T) {
 	require.False(t, editKeepers(m, reports))
 }
 
+func TestANodeBecomesAKeeperOnlyOnceItHasJoined(t *testing.T) {
+	m, reports := fleet(7)
+	m.Keepers = Keepers{}
+	for i := 3; i < 7; i++ {
+		m.Nodes[i].Joining = true
+	}
+	require.False(t, editKeepers(m, reports))
+
+	m.Nodes[3].Joining, m.Nodes[4].Joining = false, false
+	require.True(t, editKeepers(m, reports))
+	save(m, reports, 1, 2, 3, 4, 5, 6, 7)
+	require.True(t, editKeepers(m, reports))
+	require.Equal(t, KeeperList{{1, 1}, {2, 2}, {3, 3}, {4, 4}, {5, 5}}, m.Keepers.List)
+
+	m.Nodes[4].Joining = true // An earlier version has chosen it.
+	require.False(t, editKeepers(m, reports))
+}
+
 func TestSilentNodeUndoesAChangeOfKeepers(t *testing.T) {
 	m, reports := fleet(6)
 	before := m.Keepers.List
