@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"os/signal"
 	"syscall"
@@ -34,25 +35,51 @@ func newExportCommand() *cobra.Command {
 	flags.StringVar(&config.Cluster, "cluster", "", "the `id` of the cluster to export, if there are backups of several")
 	flags.StringVar(&config.Scratch, "scratch", "", "a `directory` with room for eight shards and some of the backup's log (default the system's)")
 	loadAccess := cmd.PreRunE
-	cmd.PreRunE = func(cmd *cobra.Command, args []string) error {
-		if flags.Changed("from") { // No node is asked, so a token in the environment plays no part.
-			return nil
-		}
-		return loadAccess(cmd, args)
-	}
-	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
+	cmd.PreRunE = nil // With --from no node is asked, so a token in the environment plays no part.
+	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
+		out := &watchedOutput{Writer: cmd.OutOrStdout()}
+		defer func() {
+			if err != nil {
+				out.breakOff()
+			}
+		}()
 		if !flags.Changed("from") {
+			if err := loadAccess(cmd, args); err != nil {
+				return err
+			}
 			if flags.Changed("at") {
 				return usageError(cmd, errors.New("--at needs --from: only a backup has the records of an earlier time"))
 			}
-			return backup.Export(cmd.Context(), client, config.Prefix, config.Events, cmd.OutOrStdout(), config.Say)
+			return backup.Export(cmd.Context(), client, config.Prefix, config.Events, out, config.Say)
 		}
 		if config.From, err = bucket.Open(*from); err != nil {
 			return usageError(cmd, fmt.Errorf("--from: %w", err))
 		}
 		// There is nothing to tidy up, and a write to a stalled reader would not heed the context.
 		signal.Reset(os.Interrupt, syscall.SIGTERM)
-		return backup.ExportCut(cmd.Context(), config, cmd.OutOrStdout())
+		return backup.ExportCut(cmd.Context(), config, out)
 	}
 	return cmd
+}
+
+type watchedOutput struct {
+	io.Writer
+	begun bool
+}
+
+func (o *watchedOutput) Write(data []byte) (int, error) {
+	o.begun = o.begun || len(data) > 0
+	return o.Writer.Write(data)
+}
+
+// breakOff leaves an unfinished line if there is no output yet, or a program that reads it would see an export without records.
+func (o *watchedOutput) breakOff() {
+	if file, ok := o.Writer.(*os.File); ok {
+		if info, err := file.Stat(); err != nil || info.Mode()&os.ModeCharDevice != 0 {
+			return // A person at a terminal sees the error.
+		}
+	}
+	if !o.begun {
+		_, _ = io.WriteString(o, "{") // The export has failed with its own error.
+	}
 }
