@@ -66,6 +66,20 @@ To break the proof, find something that passes between the two sides, or give up
 | A ceiling on the time, which the survivor holds | It breaks promise 1 once the ceiling is reached, and promise 2 until then. |
 | Refusing ids without a lineage, or holding them for the operator's word | They break promise 2. The second was built, as told above. |
 
+### A second reader's check
+
+Someone who wrote none of this tried to break the proof, by reasoning alone. **It holds for the two restores, and for a recovery on mended clocks.** These ideas failed:
+
+| Idea | Why it fails |
+|---|---|
+| While the survivor is away, the others apply ids but refuse none for good. | A failed condition would then get no final answer while one node is down. A backup is always away. |
+| The kernel says whether its clock is synchronized. | That can only speak against a clock. After fast clocks were mended, it is synchronized in both histories. |
+| A directory on a file server has that server's clock. | That is one more measure, like S3's. A local disk has none. |
+
+**It proves less than it says for a start on fast clocks before a recovery.** Its histories have the other nodes boot while the survivor is away, and then decide ids. By default they wait for the survivor then, so those histories need `do-without` or `trust-disks`.
+The bug's script restarts only the processes. Their boot clocks then tell that start from an outage, and in format 10 [the nodes already see the jump](bugs/cold-start-on-fast-clocks.md).
+So they could hold ids without a lineage, as in the patch below, but only after such a jump. Nobody has tried that. For a start on fast clocks before a restore, the proof holds, as all machines may boot.
+
 ## The lost nodes held such ids, and that was left out
 
 One case lies outside the proof. If fast clocks are mended while the lost nodes still run, those can see it. They then know that an absent node's fence would be too early.

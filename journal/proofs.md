@@ -77,7 +77,7 @@ These are the ones about a loss or a wrong answer.
 | Page | What is left | Now |
 |---|---|---|
 | [catalog-forgets-an-edit](bugs/catalog-forgets-an-edit.md) | An operator does without the only node that has an edit of the catalog. | Two histories, with a script |
-| [long-paused-node-passes-for-dead](bugs/long-paused-node-passes-for-dead.md) | A firewall that rejects connections makes a running node look dead to `do-without`. | Fixed, unless it answers every port with a reset. That is two histories, with a script. |
+| [long-paused-node-passes-for-dead](bugs/long-paused-node-passes-for-dead.md) | A firewall that rejects connections makes a running node look dead to `do-without`. | Fixed. A silent node now always takes the operator's `--down`. |
 | [saved-onto-what-is-cut-short](bugs/saved-onto-what-is-cut-short.md) | Damage at the destination that keeps an object's size shows only when that is read. | One more case was found and fixed. The rest is two histories, with a script. |
 | [clients-leave-a-cluster-that-answers](bugs/clients-leave-a-cluster-that-answers.md) | Another cluster answers at most of a client's addresses while the rest are down. | Fixed for an unrelated cluster. The rest has two histories, and a script. |
 | [old-machines-serve-beside-a-survivor](bugs/old-machines-serve-beside-a-survivor.md) | Old machines acknowledge a write in the first round trips after they meet the survivor. | A case of old-disks-serve-after-recovery |
@@ -86,3 +86,15 @@ These are the ones about a loss or a wrong answer.
 | [cut-after-a-leap-without-a-lineage](bugs/cut-after-a-leap-without-a-lineage.md) | Steps of under a second. | The same as cut-after-a-small-leap |
 | [copy-follows-a-spared-voter](bugs/copy-follows-a-spared-voter.md), [member-of-a-copy-wins-a-real-vote](bugs/member-of-a-copy-wins-a-real-vote.md) | The shard has moved. | Cases of copy-meets-only-new-disks |
 | [retired-key-expires-an-absent-write](bugs/retired-key-expires-an-absent-write.md), [second-node-undoes-a-retired-keys-roll](bugs/second-node-undoes-a-retired-keys-roll.md), [second-revocation-undoes-a-roll](bugs/second-revocation-undoes-a-roll.md), [token-ends-mid-queue-loses-write](bugs/token-ends-mid-queue-loses-write.md) | A queued write ends as `EXPIRED`. | Cases of revoked-token-expires-queued-write |
+
+## A second reader's check
+
+The arguments that this page itself added had no second reader. One who wrote none of them has since tried these, by reasoning alone. [The fences](measured-fences.md#a-second-readers-check) and [the waits after a reboot](volume-serials.md#a-second-readers-check) have their own results.
+
+| Argument | Verdict |
+|---|---|
+| The seven breaches | It holds for the three that were printed. |
+| The 177 cases, and the consumer's count | It shows a sufficient cause, and proves nothing about the old run, as it says. |
+| [catalog-forgets-an-edit](bugs/catalog-forgets-an-edit.md) | **It holds only if no third node is up.** In a larger cluster, an edit could be confirmed only once any third node has saved the map. Edits are rare, so that would cost little. Today it is confirmed at once, and reaches the others a moment later. Not tried. |
+| [saved-onto-what-is-cut-short](bugs/saved-onto-what-is-cut-short.md) | It holds for finding the damage at once. It does not show that a backup can't survive the damage, and the page names a way. |
+| [clients-leave-a-cluster-that-answers](bugs/clients-leave-a-cluster-that-answers.md) | It holds for a rehearsal that was not declared, which has the same bytes as a real restore. The other cases were not checked. |

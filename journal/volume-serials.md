@@ -42,7 +42,7 @@ Take a shard on A, B and C, on volumes that can be reverted in place.
 2. A's volume is snapshotted at T. All but A and C lose power at T, or are cut off and log nothing more before they do. A and C confirm a write. They lose power too, A is reverted, and all but C boot.
 
 Every disk that runs has the same bytes and the same serial in both, and no memory is left. The write can be confirmed at once after T, so no backup has it. The second history harms one disk, so the shard must wait in it, and therefore in the first.
-Only a third copy before each answer would tell them apart, and then one dead node would stop the shard.
+Only a third copy before each answer would tell them apart. On three nodes, one dead node would then stop the shard.
 
 **A reboots on six nodes, while C and D are dark.** B, E and F hold A's statement about C.
 
@@ -53,3 +53,15 @@ B, E and F hear the same in both, and A has the same bytes and serial. This one 
 But then a node that merely restarts while half of the nodes are down could not rejoin, and no command would end that wait. To give one keeper a casting vote would mend half of these reboots, and stop half of those restarts.
 
 An operator who knows that no volume is ever reverted in place can turn on [`trust-disks`](trusted-disks.md), which ends both waits. The serial makes that safer, as it catches the commonest way to break the promise.
+
+## A second reader's check
+
+Someone who wrote none of this tried to break both proofs, by reasoning alone. **Each shows what a fix must cost. Only the first, and only on three nodes, shows that none exists.**
+
+**All power fails.** The third copy need not be B's, and need not hold the write. Let each answer also wait until any third node has synced how far the shard has got. That is B while it keeps up, and otherwise a node outside the shard.
+On four nodes or more, one dead node then stops nothing. In the second history the third node boots with its note, so A waits. In the first, no node has a note beyond A's log, so A may serve.
+But every write would wait for the slower follower or for one more node, which between regions is often a longer round trip. And A would have to hear every node but C. That needs a new format, and was not built.
+
+**A reboot on six nodes.** A third copy does not help, as it may be D's. Nor does a farewell that A leaves with B, E and F before a planned reboot, since the second history can begin with a later start of A.
+The proof holds if no answer may rest on a clock's rate. Otherwise there is a middle way. A opens a link with just half of the keepers only after ten minutes without word from the others.
+If B, E and F hear it again sooner than that, the second history can't have happened. A restart beside half of the nodes down would wait for those minutes, and not for ever. But a wrong clock could then lose a write.

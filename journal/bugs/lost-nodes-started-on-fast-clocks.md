@@ -19,5 +19,6 @@ Clocks that are set ahead under the running nodes do the same, by a hundredth of
 In the other their clocks were right, and it is new. The survivor's disk, its clocks and the request are the same, and the second must apply.
 
 **The lost nodes can't help either.** [One proof](../measured-fences.md#one-proof-for-all-four) covers what both sides could do, for this bug and its three relatives.
+But it needs their machines to have rebooted. If only their processes restart, as in the script, [a fix may exist](../measured-fences.md#a-second-readers-check).
 
 **Test.** `test/known/lost-nodes-started-on-fast-clocks` is expected to fail.
