@@ -20,4 +20,4 @@ If both catalogs have gained nodes, the new nodes of one must be emptied first. 
 
 **Not built.** The kept map could take over the nodes that it lacks, which would close all these cases. But both catalogs may have given out the same number, and a copy's nodes must not enter the real map.
 
-**Test.** `TestNoAcceptedLossCutsOffARunningNode` in `internal/control/catalog`. It has the stopped nodes too.
+**Test.** `TestNoAcceptedLossCutsOffARunningNode` in `internal/control/catalog`. It has the stopped nodes too. `TestAnAcceptedLossCutsOffOnlyTheStoppedNodesThatItNames` runs the command on real nodes.

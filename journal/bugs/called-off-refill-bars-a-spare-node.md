@@ -2,7 +2,7 @@
 
 **State.** Open, in format 10. Nothing is lost, and the shard serves. It is the price of the fix for [early-removal-spoils-the-old-disk](early-removal-spoils-the-old-disk.md).
 
-**Found by** that fix's own property test, `TestPlanIsSafeAndArrives`, which was then taught to place such a shard elsewhere. A second reader judged that a weaker test, and wrote this story.
+**Found by** that fix's own property test, `TestPlanIsSafeAndArrives`, which was then taught to place such a shard elsewhere. [A second reader](../runs/changed-tests-1.5.md) judged that a weaker test, and wrote this story.
 
 **How it shows.** A shard is on A, B and C, and G is listed as gone. B starts on an empty directory, and its refill begins. C dies, and B gets its own disk back. G returns, and the shard is placed on A, B and G.
 G never gets a copy, so the shard stays on two disks until C returns or another node is chosen. The balancer does not know that it should choose another.

@@ -1,0 +1,23 @@
+# A review of the changed tests, before 1.5.0
+
+Someone who wrote none of these changes read each, and asked whether the test still catches what it did. The verdicts are from reading, unless a row says more.
+
+| Change | Verdict | Why |
+|---|---|---|
+| The tests of two false forks (43de604f) | Stricter | It adds two tests, and ports one planted bug. We ran that, and it is still caught. |
+| The checkers learn a failed condition's value (93ff4880) | Stricter | The simulator demands the exact operation and value, and a part's must have been its record's. |
+| The owner's log may have the state that failed a part (93ff4880) | Weaker, as the promise is | That state is now told to every retry. The test had also stopped seeking parts' keys in the outcome, which has since been put back. |
+| `leapsAfter` takes the owner's word that its time was steady | **Weaker, and now strict again** | It follows the backup. But `TestAFailoverPassesForNoLeap` no longer held that the logs alone show no leap, and a backup that reads after the next failover has only those. It does again, and passes. |
+| `leaveBehind` starts the sound node last | As strict | The old order let that node catch up, so the tests could miss their own case. No assertion is gone. |
+| `TestPlanIsSafeAndArrives` places a stuck shard elsewhere | **Weaker** | It excuses a shard that never reaches its placement, in format 10 only. That is [a bug](../bugs/called-off-refill-bars-a-spare-node.md), which now has an expected failure. The test can't be strict again until that is mended. |
+| A recovered gap, and restarts on a tmpfs, on real nodes (a55a590f) | Stricter | It only adds. With the fix taken out, the second test fails: 16.8 MB are gone, of 1.6 allowed. |
+| The story that replaced the script `old-disk-forks-from-a-fellow` | As strict | It is the same story. Three planted bugs are now played with the fix's rules switched off, as those would hide them. |
+| The test that replaced `accepted-loss-cuts-off-nodes` | **Weaker, and now strict again** | It stayed inside the catalog's package, and no test gave the command `--without`. `TestAnAcceptedLossCutsOffOnlyTheStoppedNodesThatItNames` plays the script's story on real nodes. |
+| The tests that replaced `answer-shows-under-another-key` | Stricter | They add cancels, forwarding and the stream to the script's look-up. |
+| The case that replaced `outbox-shuns-a-second-restore` | Stricter | It has four languages, and two clusters that must not be followed. |
+| The freeze of format 10 (c92b4765) | **Weaker for format 9, and now mended in part** | Every family moved to format 10, and only seeds with parts stayed in 9, in which each cluster of 1.4.0 runs until it finalizes. `TestSeedsInFormat9` has 13 families there, with fewer seeds than before. For format 10 it is stricter. |
+| The check of a map's fields covers format 9 (089ed22e) | Stricter | It only adds. |
+| The console's tests click in one step (0d6b5c59) | As strict | The element must still be what a pointer would hit, and the page heeds no other event of a pointer. |
+| Each case of coded merges has simple rows (04d7198c) | Stricter | The random rows stay, and each fitting case must take the short way, where one in 25 had to. |
+| The rolling upgrade also starts from 1.4.0 (51424f4c) | Stricter | The run from 1.3.0 keeps all its assertions. |
+| Two planted bugs are caught again (2b2f1817) | Stricter | `TestCandidateForgetsItsTerm` now demands its own case. The other bug is played without a second defence that hid it. |
