@@ -21,3 +21,8 @@ Someone who wrote none of these changes read each, and asked whether the test st
 | Each case of coded merges has simple rows (04d7198c) | Stricter | The random rows stay, and each fitting case must take the short way, where one in 25 had to. |
 | The rolling upgrade also starts from 1.4.0 (51424f4c) | Stricter | The run from 1.3.0 keeps all its assertions. |
 | Two planted bugs are caught again (2b2f1817) | Stricter | `TestCandidateForgetsItsTerm` now demands its own case. The other bug is played without a second defence that hid it. |
+| The outbox's model counts expired writes with other dice (c1547140) | As strict | The mixes and the number of seeds are the same, and the old seeds keep all other checks. We ran it on the unchanged machine: the counts add up to 2,511, just as the bounds do. It was made because the next change exceeds four of the old bounds. |
+| Those bounds, with the cancel for a farewell (b2b5560d) | **Weaker by six writes** | Two new allowances add seven, and one bound falls by one, so 2,517 may now expire. That is [the fix's real cost](../bugs/undone-write-passes-a-later-one.md), and each allowance is exact and tied to its cause. The old total can't be had with the fix. |
+| The check of order across copies (b2b5560d) | Stricter | Each new exception is a part of an old one. The former script's story is now an ordinary test. |
+| The test that replaced `copied-events-are-not-holes` (98ad2662) | Stricter | It has the same story on real nodes, and reads every replica. |
+| The script `saved-onto-what-is-cut-short` keeps the file's date (a1fabdf4) | As strict | It now shows what the fix has left. |

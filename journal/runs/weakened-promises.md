@@ -30,7 +30,7 @@ Someone who wrote none of the code judged each against the code, tests and manua
 | Answers have new fields and a new cause, which can break a strict parser. | A price | The changelog of 1.4.0 has the step, and the manual says to ignore unknown fields. |
 | Two disasters expired an outbox's unsent backlog. | Mended in format 10 | [lowered-floor-expires-a-backlog](../bugs/lowered-floor-expires-a-backlog.md), `TestTwoDisastersExpireNoBacklog` |
 | An outbox's backup from a spell of fast time applies a write twice. | Open for old files | [fast-time-hides-a-sent-write](../bugs/fast-time-hides-a-sent-write.md). `TestThreeDisastersHideNoSentWrite` holds what format 10 mends. |
-| A restored outbox sends an undone write out of order. | Open in five rare cases | [undone-write-passes-a-later-one](../bugs/undone-write-passes-a-later-one.md). The script shows the first case, and **the other four have none**. That such a write may end as not applied is a true answer. |
+| A restored outbox sends an undone write out of order. | Open in six rare cases | [undone-write-passes-a-later-one](../bugs/undone-write-passes-a-later-one.md). The script shows the first case, and **the others have none**. That such a write may end as not applied is a true answer. |
 | A faulty minority puts deadlines off by one message's time at most. | Back | `TestFaultsOfEachNodeInTurnPutOffNoDeadline`, `TestManyFailoversPutOffADeadlineByLittleEach` |
 | A slow disk puts deadlines off. | Open | [slow-heir-puts-off-deadlines](../bugs/slow-heir-puts-off-deadlines.md). Its script has a slow link, and **none has a slow disk**. The two tests of imports that were relaxed demand the exact deadline at creation. |
 | The catalog no longer rebuilds itself. | A price | [A stale node rebuilt it](../bugs/stale-node-rebuilds-catalog.md), and edits were lost. |
