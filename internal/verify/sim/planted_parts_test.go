@@ -59,7 +59,7 @@ var plantedPartBugs = []plantedBug{
 		old:  "o.parts != nil && o.meetsLock(t, brief.KeyID)", new: "false",
 	},
 	{
-		name: "follow-up-ignores-a-lock", breaks: LocksHold, seeds: FollowUpSeeds + partSeeds,
+		name: "follow-up-ignores-a-lock", breaks: LocksHold, seeds: FollowUpSeeds + partSeeds + InFormat9,
 		file: "engine/owner/followup_target.go",
 		old:  "o.meetsLock(t, head.id)", new: "false",
 	},
