@@ -93,6 +93,8 @@ type Clock struct {
 	othersTell bool
 	// lostAt is when the node started, or last lost the time.
 	lostAt time.Duration
+	// toldAt is the uptime at which it last had the time.
+	toldAt int64
 }
 
 // New returns a clock that does not know the time yet. The nonce tells this run of the node from any other.
@@ -127,8 +129,9 @@ func (c *Clock) Tick(mono time.Duration, wall uint64) {
 		c.now.Moment = c.stopwatch.tick(step)
 	}
 	if step-walled > slack {
-		// The monotonic clock has leapt, or a fast wall clock has been mended. If that was set back in error, little is lost.
-		own.guess = min(own.guess, max(own.wall, c.floor, int64(c.now.Cluster)+ran))
+		// The monotonic clock has leapt, or a fast wall clock has been mended. If that was set back in error, little is lost,
+		// as the uptime since the node last had the time has surely passed.
+		own.guess = min(own.guess, max(own.wall, c.floor, int64(c.now.Cluster)+own.uptime-c.toldAt))
 	}
 }
 
@@ -142,7 +145,7 @@ func (c *Clock) Settle(due bool, contact time.Duration) {
 	if !now.Sure() {
 		return
 	}
-	now.Cluster = max(now.Cluster, uint64(own.mono+c.offset))
+	now.Cluster, c.toldAt = max(now.Cluster, uint64(own.mono+c.offset)), own.uptime
 	now.Stopwatch = c.stopwatch.run()
 	now.Moment = Moment(now.Stopwatch)
 	own.logged = max(own.logged, int64(now.Cluster))

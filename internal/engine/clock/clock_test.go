@@ -342,3 +342,21 @@ func TestARowThatComesLateByAThirdNodeDisplacesNoneThatCounts(t *testing.T) {
 	healthy.Hear(3, Note{Table: woken.appendTable(nil, 2)}, Lease(f.layout.Window)+time.Second)
 	f.run(time.Second, f.tells(0, 4*round))
 }
+
+func TestAClockThatIsBrieflySlowInAnOutageSetsNoTimeBack(t *testing.T) {
+	f := newFleet(t, 3)
+	f.layout.Window = 15 * time.Second
+	f.each(func(_ int, m *machine) { m.TakeMap(f.layout) })
+	f.run(5*time.Second, nil)
+	f.way = func(int, int) time.Duration { return -1 }
+	f.run(40*time.Second, nil)
+	f.nodes[0].wallOff = -time.Hour
+	f.run(time.Second, nil)
+	f.nodes[0].wallOff = 0
+	f.run(time.Second, nil)
+
+	f.stop(2)
+	f.way = nil
+	f.run(5*time.Second, nil)
+	f.run(5*time.Second, f.tells(0, time.Second))
+}
