@@ -139,6 +139,40 @@ func TestAConsumerOutlastsALostCommitAtItsStart(t *testing.T) {
 	require.Greater(t, len(opened()), 1, "it went on under the epoch of the lost commit")
 }
 
+// answerForSettings has the brokers give an error for a topic's settings, for as long as lasts says so.
+func answerForSettings(brokers *kfake.Cluster, answer *kerr.Error, lasts func() bool) {
+	brokers.ControlKey(int16(kmsg.DescribeConfigs), func(request kmsg.Request) (kmsg.Response, error, bool) {
+		brokers.KeepControl()
+		response := request.ResponseKind().(*kmsg.DescribeConfigsResponse)
+		for _, asked := range request.(*kmsg.DescribeConfigsRequest).Resources {
+			response.Resources = append(response.Resources, kmsg.DescribeConfigsResponseResource{
+				ErrorCode: answer.Code, ResourceType: asked.ResourceType, ResourceName: asked.ResourceName,
+			})
+		}
+		return response, nil, lasts()
+	})
+}
+
+func TestAConsumerWaitsForABrokerToHearOfANewTopic(t *testing.T) {
+	c := start(t, devcluster.Config{Nodes: 1, Shards: 2})
+	brokers, d, _ := startKafkaWith(t)
+	d.mustOpen(t, "", 1, 2)
+	var asked atomic.Int32
+	answerForSettings(brokers, kerr.UnknownTopicOrPartition, func() bool { return asked.Add(1) <= 2 })
+	begin(t, nil, "changes", "--part", "2/2", "--to", d.url, "--timeout", patience.String(), c.addr()).succeeds()
+	require.Greater(t, asked.Load(), int32(2))
+}
+
+func TestAMissingRightToATopicsSettingsIsNamed(t *testing.T) {
+	t.Parallel()
+	brokers, d, _ := startKafkaWith(t)
+	d.mustOpen(t, "", 1, 1)
+	answerForSettings(brokers, kerr.TopicAuthorizationFailed, func() bool { return true })
+	_, err := d.open(t, "", 1, 1)
+	require.ErrorIs(t, err, sink.ErrUnfit)
+	require.ErrorContains(t, err, "DescribeConfigs on parcels")
+}
+
 func TestAnOpeningOfKafkaThatRunsOutOfTimeGetsLonger(t *testing.T) {
 	c := start(t, devcluster.Config{Nodes: 1, Shards: 2})
 	brokers, d, _ := startKafkaWith(t)

@@ -79,8 +79,11 @@ func openKafka(ctx context.Context, address string, share Share, pageTime time.D
 	if k.client, err = k.producer(share); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrUnfit, err)
 	}
-	if err = errors.Join(k.prepareTopic(ctx, k.topic), k.prepareTopic(ctx, k.cursors)); err == nil {
+	err = errors.Join(k.prepareTopic(ctx, k.topic), k.prepareTopic(ctx, k.cursors))
+	if err == nil {
 		err = markUnfinished(k.findCursor(ctx))
+	} else if errors.As(err, new(*kerr.Error)) {
+		err = markUnfinished(err) // A broker may not know yet of a topic that another consumer has just made.
 	}
 	if err != nil {
 		k.Close()
@@ -154,11 +157,13 @@ func (k *kafka) prepareTopic(ctx context.Context, topic string) error {
 		}
 	}
 	described, err := admin.DescribeTopicConfigs(ctx, topic)
-	if err != nil {
+	if errors.Is(err, kerr.TopicAuthorizationFailed) {
+		return fmt.Errorf("%w: give this user the right DescribeConfigs on %s: %w", ErrUnfit, topic, err)
+	} else if err != nil {
 		return err
 	}
 	found, err := described.On(topic, nil)
-	if err = cmp.Or(err, found.Err); err != nil {
+	if err = cmp.Or(err, found.Err, topics[topic].Err); err != nil {
 		return fmt.Errorf("the settings of %s: %w", topic, err)
 	}
 	settings := map[string]string{}
