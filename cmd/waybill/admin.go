@@ -35,6 +35,9 @@ func adminClient(cmd *cobra.Command) *admin.Client {
 		if access.tls != nil {
 			client.HTTP, client.Token = byname.Client(&http.Transport{TLSClientConfig: access.tls}), access.token
 		}
+		if access.tokenFile != "" && access.token != "" {
+			client.Renewal = &admin.Renewal{Read: access.readToken}
+		}
 		return err
 	}
 	return client

@@ -28,6 +28,8 @@ type Client struct {
 	HTTP *http.Client
 	// Token, if set, must have the role admin. An Addr without a scheme then means https.
 	Token string
+	// Renewal, if set, replaces Token once that is refused.
+	Renewal *Renewal
 	// Progress, if set, is told how a long operation stands whenever that changes.
 	Progress func(string)
 	// Warn, if set, is told what an operation that succeeds has left undone.
@@ -131,8 +133,9 @@ func (c *Client) Open(ctx context.Context, addr, method, path string, body io.Re
 	if err != nil {
 		return nil, err
 	}
-	if c.Token != "" {
-		req.Header.Set("Authorization", "Bearer "+c.Token)
+	token := c.token()
+	if token != "" {
+		req.Header.Set("Authorization", "Bearer "+token)
 	}
 	resp, err := cmp.Or(c.HTTP, plainHTTP).Do(req)
 	if err != nil {
@@ -143,6 +146,9 @@ func (c *Client) Open(ctx context.Context, addr, method, path string, body io.Re
 	}
 	defer resp.Body.Close()
 	refusal := &Error{Status: resp.StatusCode}
+	if resp.StatusCode == http.StatusUnauthorized && c.renew(token) {
+		refusal.Status = http.StatusServiceUnavailable // The caller then asks again.
+	}
 	text, _ := io.ReadAll(io.LimitReader(resp.Body, 4<<10))
 	// The client port refuses a token in its own form, with a cause and a reason.
 	var said struct{ Error, Cause, Reason string }
