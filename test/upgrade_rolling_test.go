@@ -6,10 +6,12 @@ import (
 	"os/exec"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	basics "github.com/parcelwise/waybill/internal/base/cluster"
+	"github.com/parcelwise/waybill/internal/control/admin"
 	"github.com/parcelwise/waybill/internal/verify/devcluster"
 	"github.com/parcelwise/waybill/internal/verify/devcluster/devtest"
 	"github.com/parcelwise/waybill/internal/verify/effort"
@@ -93,4 +95,21 @@ func TestTheLastReleaseRestoresABackupFromBeforeFinalizing(t *testing.T) {
 	require.NoError(t, err, "%s", output)
 	require.Equal(t, records, restored.export())
 	restored.requireOriginal(restored.Node("n1"), w, original)
+}
+
+func TestFinalizingThatStopsHalfwaySaysThatTheWayBackIsClosed(t *testing.T) {
+	c := start(t, devcluster.Config{Shards: 2, Unfinalized: true})
+	firstStep := admin.Client{Addr: c.Node("n1").URL()}
+	require.Eventually(t, func() bool {
+		answer, err := firstStep.Open(t.Context(), firstStep.Addr, "POST", "upgrade/finalize", nil)
+		if err == nil {
+			answer.Close()
+		}
+		return err == nil
+	}, patience, 100*time.Millisecond)
+	c.Node("n3").Kill()
+	begin(t, nil, "upgrade", "finalize", "--addr", firstStep.Addr).fails("no node can go back")
+	c.restart(c.Node("n3"))
+	output, _ := exec.Command(binary, "status", "--addr", firstStep.Addr).CombinedOutput() // It need not be healthy yet.
+	require.Contains(t, string(output), "no node can go back any more")
 }

@@ -72,7 +72,9 @@ func printStatus(w io.Writer, s diagnosedStatus) {
 	if s.OwnerZones != "" {
 		fmt.Fprintf(w, "zones\towners keep to %s\n", s.OwnerZones)
 	}
-	if s.Readable > s.Format {
+	if s.Required > s.Format {
+		fmt.Fprintf(w, "format\t%d; no node can go back any more, and `waybill upgrade finalize` must still raise it to %d\n", s.Format, s.Required)
+	} else if s.Readable > s.Format {
 		fmt.Fprintf(w, "format\t%d; `waybill upgrade finalize` would raise it to %d\n", s.Format, s.Readable)
 	}
 	fmt.Fprintf(w, "nodes\t%d: %d up, %d ready\n", s.Nodes, s.NodesUp, s.NodesReady)

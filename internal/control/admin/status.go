@@ -50,6 +50,8 @@ type Status struct {
 	// Format is in use, and Readable the newest that every node that is up reads.
 	Format   cluster.Format `json:"format"`
 	Readable cluster.Format `json:"readable"`
+	// Required is above Format if finalizing has stopped halfway. No program that lacks it starts any more.
+	Required cluster.Format `json:"required"`
 
 	Nodes      int `json:"nodes"`
 	NodesUp    int `json:"nodes_up"`
@@ -138,7 +140,7 @@ func sumUp(state *catalog.State, seen *survey.Survey, health catalog.Health) Sta
 		Cluster: state.ID, Revision: state.Revision, Replicas: state.Replicas,
 		Window: state.Window.String(), KeepOutcomes: state.KeepOutcomes.String(), OwnerZones: state.OwnerZones,
 		Nodes: len(state.Nodes), NodesUp: len(seen.Reports), Shards: state.Shards,
-		Catalog: sumUpCatalog(state, seen, health), Format: state.Formats.InUse,
+		Catalog: sumUpCatalog(state, seen, health), Format: state.Formats.InUse, Required: state.Formats.Required,
 		Restoring: state.Restoring() || seen.Now() != 0 && state.Fenced(seen.Now()), Retired: state.Retired, LastCut: state.LastCut,
 	}
 	status.Readable, _ = readable(seen)

@@ -24,13 +24,17 @@ type Upgrade struct {
 // There are two, as a node may be given an older program between its report and the edit.
 func (h *handler) finalize(r *http.Request) (any, error) {
 	state, seen := h.look()
+	begun := ""
+	if state.Formats.Required > state.Formats.InUse {
+		begun = ". Finalizing has begun, so no node can go back to the old program any more"
+	}
 	if down := nodesWhere(state, seen, func(report cluster.Report) bool { return report.Node == 0 }); len(down) > 0 {
-		return nil, refuse(http.StatusConflict, "no word from %s: every node must be up, or removed", strings.Join(down, ", "))
+		return nil, refuse(http.StatusConflict, "no word from %s: every node must be up, or removed%s", strings.Join(down, ", "), begun)
 	}
 	oldest, newest := readable(seen)
 	if oldest < newest {
 		old := nodesWhere(state, seen, func(report cluster.Report) bool { return report.Reads < newest })
-		return nil, refuse(http.StatusConflict, "%s can't read format %d: run the new program there first", strings.Join(old, ", "), newest)
+		return nil, refuse(http.StatusConflict, "%s can't read format %d: run the new program there first%s", strings.Join(old, ", "), newest, begun)
 	}
 
 	next := cluster.Formats{Required: newest, InUse: state.Formats.InUse}
