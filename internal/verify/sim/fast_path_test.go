@@ -79,6 +79,28 @@ func TestOwnerCommitsAheadOfItsOwnDisk(t *testing.T) {
 	})
 }
 
+// Only one follower's disk works, and several entries wait for the owner's. A power cut could still lose them all.
+func TestOwnerAppliesNoneOfSeveralEntriesThatOneDiskHas(t *testing.T) {
+	tell(t, 3, func(s script) {
+		const hiccup = 400 * time.Millisecond
+		owner, _, second := s.cast()
+		s.apply(owner)
+		s.runFor(3 * time.Second)
+		log := owner.process.core.Replica(0).Log()
+		before := log.Last().Index
+		owner.stall(hiccup)
+		second.stall(hiccup)
+		for range 3 {
+			s.submitWrite(owner, s.stamped(owner))
+			s.runFor(hiccup / 5)
+		}
+		s.Greater(log.Last().Index, before+1)
+		if log.Applied() > before {
+			s.violate(SyncedOnMajority, "the owner has applied entry %d, which only one disk has", log.Applied())
+		}
+	})
+}
+
 // A backup raises a new barrier for each pass. So it would never catch up with one that passed too soon.
 func TestABarrierIsPassedOnlyWithWhatABackupCanRead(t *testing.T) {
 	tell(t, 3, func(s script) {
