@@ -2,6 +2,7 @@ package owner_test
 
 import (
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/parcelwise/waybill/internal/base/cluster"
 	"github.com/parcelwise/waybill/internal/base/limit"
 	"github.com/parcelwise/waybill/internal/base/timeout"
+	"github.com/parcelwise/waybill/internal/engine/owner"
 )
 
 // take removes the deliveries to the other shard that are wanted.
@@ -274,6 +276,43 @@ func TestAWriteWaitsForTheFollowUpOfAnEarlierOneFromAnotherHome(t *testing.T) {
 	question := r.take(func(d *api.Delivery) bool { return d.Awaited != nil })[0]
 	r.respond(question, &api.Delivered{Mark: &api.DeliveryMark{Number: question.Awaited.Through}})
 	require.EqualValues(t, 3, waiting.total())
+}
+
+func TestTheTrailsForOneShardHaveABound(t *testing.T) {
+	r := newPartsRig(t)
+	r.env.Formats.InUse = cluster.Format10
+	const most = 3 * api.MaxFollowUps
+	owner.LimitTrails(t, most)
+	var away []uint64
+	for i := 0; len(away) <= most; i++ {
+		if hash := api.HashOf(strconv.Itoa(i)); api.ShardOfHash(hash, r.env.Shards) == 1 {
+			away = append(away, hash)
+		}
+	}
+	last, number := away[most:], uint64(0)
+	prepare := func(then []uint64) *api.Delivery {
+		number++
+		d := prepareBy(1, keyA)
+		d.Prepare.Then, d.Prepare.FirstThen, d.Prepare.Lock.Attempt = then, number*api.MaxFollowUps, number
+		return d
+	}
+	var mark *api.DeliveryMark
+	for then := range slices.Chunk(away[:most], api.MaxFollowUps) {
+		d := prepare(then)
+		require.NotNil(t, r.finished(r.deliver(d)).response.GetDelivered())
+		end := endOf(d.Prepare)
+		end.After, end.Numbers = mark, []uint64{start - 1e6 + number}
+		mark = r.finished(r.deliver(end)).response.GetDelivered().GetMark()
+	}
+	require.Equal(t, api.Cause_LOCKED, r.finished(r.deliver(prepare(last))).answer().GetCause())
+	other := prepareBy(2, keyC)
+	other.Prepare.Then = []uint64{api.HashOf(keyB)}
+	require.NotNil(t, r.finished(r.deliver(other)).response.GetDelivered(), "a follow-up for another shard was held up")
+
+	r.wait(timeout.Tick)
+	question := r.take(func(d *api.Delivery) bool { return d.Awaited != nil })[0]
+	r.respond(question, &api.Delivered{Mark: &api.DeliveryMark{Number: question.Awaited.Through}})
+	require.NotNil(t, r.finished(r.deliver(prepare(last))).response.GetDelivered())
 }
 
 func TestAFollowUpsTargetAnswersForItsDeadHome(t *testing.T) {

@@ -16,12 +16,18 @@ import (
 // such follow-up until its home says that it is done, or else its target. Meanwhile a write to the record from another home waits, if it has a
 // follow-up for the same key. The shard's own queue serves as the trails of the writes whose home it is.
 
+// mostTrails bounds a shard's trails of the follow-ups for any one shard, since a new owner reads them all before it serves.
+// They pile up only while those follow-ups can't be delivered. Only tests change it.
+var mostTrails = 64 << 10
+
 // trails has a shard's.
 type trails struct {
 	owner  *Owner
 	slots  slots
 	byPair map[uint64]*trail
 	byWay  map[lock.Way]*way
+	// byTarget counts them.
+	byTarget map[uint32]int
 }
 
 type trail struct {
@@ -40,7 +46,7 @@ type way struct {
 }
 
 func newTrails(o *Owner) trails {
-	return trails{owner: o, byPair: map[uint64]*trail{}, byWay: map[lock.Way]*way{}}
+	return trails{owner: o, byPair: map[uint64]*trail{}, byWay: map[lock.Way]*way{}, byTarget: map[uint32]int{}}
 }
 
 // start takes the slots that a new owner has found.
@@ -61,7 +67,21 @@ func (ts *trails) place(kept lock.Trail, slot int) *trail {
 	w := ts.byWay[tr.Way]
 	// A trail of another home is replaced only if its write's own has not waited, in an upgrade or after a forced recovery.
 	ts.byPair[tr.Pair], w.trails = tr, append(w.trails, tr)
+	ts.byTarget[tr.Target]++
 	return tr
+}
+
+// isFullFor reports whether a prepare has a follow-up for a shard that has too many trails. The prepare is then answered.
+func (ts *trails) isFullFor(t *task, then []uint64) bool {
+	for _, to := range then {
+		if target := api.ShardOfHash(to, ts.owner.env.Shards); ts.byTarget[target] >= mostTrails {
+			refusal := lockedAnswer("too many follow-ups of earlier writes to this shard have yet to reach shard %d", target)
+			refusal.Stuck = true
+			ts.owner.answer(t, refusal)
+			return true
+		}
+	}
+	return false
 }
 
 // hashesOf returns the hashes of the keys of some encoded follow-ups, or none before format 10.
@@ -186,7 +206,7 @@ func (ts *trails) asked(d *api.Delivery, done *api.Delivered) {
 		if waiting = append(waiting, tr.waiting...); ts.byPair[tr.Pair] == tr {
 			delete(ts.byPair, tr.Pair)
 		}
-		if tr.slot >= 0 {
+		if ts.byTarget[tr.Target]--; tr.slot >= 0 {
 			o.inOneEntry(func() { o.parts.freeSlot(&ts.slots, tr.slot, followup.TrailKey(tr.slot)) })
 		}
 		return true

@@ -38,6 +38,7 @@ func (ls *locks) takePrepare(t *task, d *api.Delivery) {
 		ls.awaitTurn(t, held, wanted)
 	case held == nil && ls.isKeptOut(t, wanted):
 	case held == nil && o.parts.trails.holdsBack(t, wanted.KeyHash, d.Prepare.Then, d.Source):
+	case held == nil && o.parts.trails.isFullFor(t, d.Prepare.Then):
 	case held == nil && ls.isFullFor(d.Source):
 		o.answer(t, api.Refusal(api.Cause_OVERLOADED, "the shard has too many locks"))
 	case held == nil && !o.HasRoom():
