@@ -18,7 +18,7 @@ Three nodes with 2,000 shards then stayed full for 100 s, on ext4 disks of 200 M
 A first version went by the file's length, and so took a sparse copy of it for room.
 
 **What it does not hold against.** Room must be freed before a write can have it. It may then go to [root's reserve](bugs/root-takes-the-ballast.md), or bit by bit to [a program that keeps writing](bugs/idle-node-feeds-its-ballast-to-a-writer.md).
-Each page has a patch that was tried, and why it is not in.
+Each page has what was tried, and why it is not in.
 
 **Not built.**
 

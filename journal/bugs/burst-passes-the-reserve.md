@@ -27,5 +27,7 @@ So that message is not the whole cause. Three of the simulator's seeds with full
 **Traced.** With the size of each folder beside it, the script's low point is a checkpoint, and no message. The node had taken 1 MB of writes while it had room. The filler then took the room that was counted for their checkpoint,
 and that drew 1,012 kB on the reserve, as `holdsCheckpoint` lets it. Two entries of 256 kB alone had left 1,636 kB.
 
-So the script would pass if a checkpoint could use only a quarter of the reserve. That was not built: only a checkpoint lets a full node drop its log and its deleted records, so one that had passed the mark could never free itself.
+So the script would pass if a checkpoint could use only a quarter of the reserve. But only a checkpoint lets a full node drop its log and its deleted records, so one that had passed the mark could never free itself.
+[This patch](../runs/checkpoint-spares-the-reserve.patch) therefore has that rule, and lets a checkpoint take more only while the log is being renewed. The script still left 1,128 kB in two runs, and in a third could not fill its disk. Without the patch it left 960 and 1,376 kB.
+By reading, a node that is 256 KiB into its reserve renews its log, so the exception applies just when the rule should. The patch is not in.
 As it is, the node stayed up in every run, with its ballast still behind the reserve.

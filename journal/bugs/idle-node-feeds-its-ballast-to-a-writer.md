@@ -25,6 +25,17 @@ An idle node without a seat had a ballast of 2 MiB, in a cluster of 64 shards. E
 A node that restarts has forgotten what it could not save, and that is worse than a full node that stops voting. Those files would first have to draw on the ballast too, which was not built.
 That would not be enough either. The catalog's member is another process, which can't draw on the ballast, and it saves its mark after each edit. With the patch, a disk that was filled once would leave it nothing.
 
+**The second attempt.** [This patch](../runs/contested-ballast-takes-room-back.patch) answers both points. The map and the revoked tokens draw on the ballast. And room is taken back only once the node's own files have shrunk on a full disk, which shows that another program takes it.
+Each figure is of one run of 300 s on crowded cores, with a ballast of 2,048 kB, a seat in the catalog, and an order to move a shard every 30 s:
+
+| The other program | Without the patch | With it |
+|---|---|---|
+| Tries every 100 ms | Down after 299 s, with 16 maps unsaved | Up, with 920 kB left. Every map was saved, and the catalog's member was down in both. |
+| Fills the disk once | 1,984 kB left, and every map saved | 2,048 kB left, every map saved, and the member up |
+
+So it spares the disk that is filled once, and the script passed its one run, narrowly. But the ballast still drained, at half the rate, so the node would only go down later. That rest was not traced.
+The writer may win the race for the freed step, or get what the catalog's member frees. It is not in: twice the time is not worth a lock around every write to a full disk.
+
 **Cost.** None, as nothing was changed.
 
 **Test.** `test/known/idle-node-feeds-its-ballast-to-a-writer` is expected to fail.

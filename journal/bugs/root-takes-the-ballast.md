@@ -16,6 +16,9 @@ On a full disk it renames one, where it would make a file. Each new file of the 
 What the node deletes or replaces still goes to root's reserve, and no file can outgrow its blocks. The log, the store and the long log would all have to reuse their files, while erasure counts on their deletion.
 `tune2fs -m 0` leaves no such reserve.
 
+**Not tried.** On ext4 a process with `CAP_SYS_RESOURCE` may use root's reserve, so the package's unit could grant that, and the ballast would work as it does for root. The machine that the tests ran on can't grant that capability, so this is unproven.
+It would also let the node raise its own limits and pass its quotas, where the unit now gives it no capability at all.
+
 **Cost.** None, as nothing was changed.
 
 **Test.** `test/known/root-takes-the-ballast` is expected to fail.

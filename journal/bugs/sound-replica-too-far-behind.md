@@ -18,7 +18,20 @@ That also mends a shard whose copies all have such blocks, and saves the rest of
 
 **What is left.** A copy with a bad block among its heads or completion records may lack anything, so only a snapshot mends it. If a majority have such blocks in one shard, and the sound copy is beyond their long logs, a recovery starts from the sound one,
 and says from when writes may be missing. The damaged copies may still have most of those writes. To join them, a store would have to remember the range of keys that it has lost, through all later merges, and take those rows from a copy that has applied exactly as much.
-That was not built. To take the rows from the old copy instead would mix two moments, and could apply a retry or a follow-up twice.
+To take the rows from the old copy instead would mix two moments, and could apply a retry or a follow-up twice.
+
+**What was tried.** With [this patch](../runs/lost-rows-from-another-copy.patch), a store remembers the range of keys of a shard's bad packs of heads. It takes those rows from a copy that has applied no less,
+if its own log shows that no entry between the two changed any. One mended copy then mends the others. These are runs of the script below, on real nodes:
+
+| The two bad packs | Result |
+|---|---|
+| Heads, each the only one of its checkpoint | The later write was kept, in 3 of 3 runs. In two of them the copies were an entry apart. |
+| Heads, of which one shared its checkpoint with other records | Given up, as before. That pack reached from `parcel` to a private record, and so took in the other's key. |
+| Heads, both with other records | Given up, as before. |
+| Completion records, as in the script itself | Given up in 4 of 4. The patch does not join those. |
+
+**Why it is not in.** A pack has few heads, but its range has every key between them. In a small shard, or in a checkpoint, that is nearly the whole shard, so two ranges overlap and most entries touch them. It would help only in the bottom level of a large shard.
+It also needs a new query between nodes, and forgets the range at the next restart. To do better, the copies would have to judge each key by itself, by the filters of the bad tables.
 
 The same holds for a bad block that may have had a cut. Other bad blocks among the events in the tree [cost only those events](copied-events-are-not-holes.md).
 
