@@ -29,3 +29,4 @@ The copy is then filled in, or recovered, like one with holes. An empty file, `b
 **Cost.** None while no block is bad. While such a shard waits to be mended, its node merges no event files, and each page that the copy gives reads its record from the start.
 
 **Tests.** `TestCopiesWithBadBlocksAmongCopiedEventsMendEachOther` on real nodes. In `store`: `TestABadBlockAmongCopiedEventsCostsOnlyItsEvents`, `TestWorseDamageIsNotPassedOverInAShardWithRemains` and `TestABadBlockThatMayHaveHadACutLeavesNoRemains`.
+By hand, with the same event spoilt in all three copies, `shard recover` listed that one event, and the shard then served the others.
