@@ -267,7 +267,7 @@ var plantedLineageBugs = []plantedBug{
 		old:  "+lease+lease/10", new: "+lease/10",
 	},
 	{
-		name: "packets-cross-lineages", breaks: SameEntries, seeds: RehearsalSeeds,
+		name: "packets-cross-lineages", breaks: StrongReads, script: "TestOldMachinesThatAreFewerThanHalfServeNothing",
 		file: "base/cluster/meeting.go",
 		old:  "return g.Last == m.recoveryID(1) ||", new: "return true ||",
 	},

@@ -231,7 +231,7 @@ var plantedTimeBugs = []plantedBug{
 		old:  "if brief.Seq <= now.Cluster || ", new: "if true || ",
 	},
 	{
-		name: "answer-is-before-its-entry", breaks: WholeCuts,
+		name: "answer-is-before-its-entry", breaks: WholeCuts, script: "TestAnHeirAnswersWithNoTimeBeforeTheEntrys",
 		file: "engine/owner/early.go",
 		old:  "max(o.applied.Times.Time, now.Cluster+beyondGrace,", new: "max(now.Cluster+beyondGrace,",
 	},

@@ -334,6 +334,21 @@ func TestStartOnSlowClocksResumesFromTheLog(t *testing.T) {
 	})
 }
 
+// An owner's clock leaps, and it logs a write and dies. Its heir answers the retry before its own time has come that far.
+func TestAnHeirAnswersWithNoTimeBeforeTheEntrys(t *testing.T) {
+	tell(t, 3, func(s script) {
+		owner, _, _ := s.cast()
+		wr := s.stamped(owner)
+		owner.leap(900*time.Millisecond, false)
+		s.Equal(api.Outcome_APPLIED, s.ask(owner, wr.copy(), wr).Outcome)
+		owner.stop(killed)
+		s.awaitOwner()
+		heir := s.owner(0)
+		s.Equal(api.Outcome_APPLIED, s.ask(heir, wr.copy(), wr).Outcome)
+		s.Less(heir.process.clusterTime(), wr.recorded.entry.times.Time)
+	})
+}
+
 // An owner's clock leaps. A client takes the time from its answer, and writes to another's shard.
 func TestALeapKeepsAClientsOrderInACut(t *testing.T) {
 	for _, leap := range []time.Duration{900 * time.Millisecond, 5 * time.Second} {
