@@ -121,7 +121,7 @@ It tells how things stood when it was written. The [docs](../docs) say what is t
 | [Time that counts](time-that-counts.md) | When a shard's odometer stands still |
 | [Volumes' serials](volume-serials.md) | A witness outside the disk, and why it can't end the two waits after ordinary faults |
 | [Room for a hot owner](room-for-a-hot-owner.md) | Why a hot shard's owners refused writes that they could have decided |
-| [Format 10](format-10.md) | The draft that the fixes after 1.4.0 share |
+| [Format 10](format-10.md) | What the fixes in 1.5.0 share |
 | [Format 9](format-9.md) | One gate for all that 1.3.0 would not understand, and a switch while it is a draft |
 | [Placement](placement.md) | Where replicas go |
 | [Backups](backup.md) | Cuts, generations, and the fence on ids |
@@ -175,7 +175,7 @@ It tells how things stood when it was written. The [docs](../docs) say what is t
 ## Diaries of runs
 
 Every figure and failure, with its commit and command: [what the fixes cost](runs/bug-fixes.md), [tests of the fixes](runs/fix-tests.md), [fresh seeds for 1.4.0](runs/seeds-1.4.md), [the speed of 1.4.0](runs/speed-1.4.md), [the speed after it](runs/speed-after-1.4.0.md), [speed on one machine](runs/one-machine.md), [faults on one machine](runs/faults.md), [batches under faults](runs/batches-under-faults.md), [the promises of 1.2.0](runs/promises-1.2.0.md), [those that were weakened](runs/weakened-promises.md), [the fleet](runs/fleet.md) with [its summary](runs/fleet-summary.md), [the fleet before 1.2](runs/fleet-1.2.md), [the speed of 1.2.0](runs/speed-1.2.md) and [audits](runs/audits.md), with those of [version 1.0](runs/audit-1.0.md) and [1.1](runs/audit-1.1.md). An independent test tried [time and the upgrade](runs/time.md). Another tried [the rules of trust](runs/trust.md), and another [the release](runs/release.md).
-They compare with a *baseline*, which is the first working version: commit e4eaa77. Independent tests also tried [narrow tokens and certificates](runs/access.md), [the catalog](runs/catalog.md), [pacing and tokens](runs/pacing-and-tokens.md), [time and missed moves](runs/time-and-strangers.md), [lists and the diagnosis](runs/lists-and-diagnosis.md), [links and overload](runs/links-and-overload.md), [sidelining](runs/sidelining.md), [changed tests and disks in doubt](runs/changed-tests-and-doubt.md), [backups](runs/backups.md), [strangers and recoveries](runs/strangers-and-recoveries.md), [copies and catalogs](runs/copies-and-catalogs.md), [full disks and bookmarks](runs/full-disks-and-bookmarks.md), [the store](runs/store.md), [the long log](runs/long-log.md), [the speed work in storage](runs/storage-speed.md), [the storage of format 9](runs/new-storage.md), [wide merges and reused buffers](runs/large-events.md), [inherited pointers and the loss of a zone](runs/storage-and-repairs.md), [the four libraries](runs/libraries.md), [their outboxes](runs/outboxes.md), [the stream table](runs/stream-table.md), [imports and outboxes with parts](runs/imports-and-outboxes.md), [the promises of 1.4.0](runs/promises-1.4.0.md), [the leads for 1.4.0](runs/leads-1.4.md), [the tests that were changed for 1.4.0](runs/changed-tests-1.4.md), [backlogs with refused writes](runs/refused-backlogs.md), [an outbox's searches](runs/searches.md), [its floors](runs/outbox-floors.md), [regions](runs/regions.md) and [settings and stale reads](runs/settings-and-stale-reads.md). One command times [every way in](runs/ways-in.md). [The first fixes after 1.4.0](runs/after-1.4.0.md), [tests after the speed work](runs/after-the-speed-work.md) have their own tests and costs. The latest figures are from [a third of the target](runs/target.md), [three regions](runs/three-regions.md), [a region's return](runs/region-returns.md) and [a quiet machine](runs/quiet-machine.md).
+They compare with a *baseline*, which is the first working version: commit e4eaa77. Independent tests also tried [narrow tokens and certificates](runs/access.md), [the catalog](runs/catalog.md), [pacing and tokens](runs/pacing-and-tokens.md), [time and missed moves](runs/time-and-strangers.md), [lists and the diagnosis](runs/lists-and-diagnosis.md), [links and overload](runs/links-and-overload.md), [sidelining](runs/sidelining.md), [changed tests and disks in doubt](runs/changed-tests-and-doubt.md), [backups](runs/backups.md), [strangers and recoveries](runs/strangers-and-recoveries.md), [copies and catalogs](runs/copies-and-catalogs.md), [full disks and bookmarks](runs/full-disks-and-bookmarks.md), [the store](runs/store.md), [the long log](runs/long-log.md), [the speed work in storage](runs/storage-speed.md), [the storage of format 9](runs/new-storage.md), [wide merges and reused buffers](runs/large-events.md), [inherited pointers and the loss of a zone](runs/storage-and-repairs.md), [the four libraries](runs/libraries.md), [their outboxes](runs/outboxes.md), [the stream table](runs/stream-table.md), [imports and outboxes with parts](runs/imports-and-outboxes.md), [the promises of 1.4.0](runs/promises-1.4.0.md), [the leads for 1.4.0](runs/leads-1.4.md), [the tests that were changed for 1.4.0](runs/changed-tests-1.4.md), [backlogs with refused writes](runs/refused-backlogs.md), [an outbox's searches](runs/searches.md), [its floors](runs/outbox-floors.md), [regions](runs/regions.md) and [settings and stale reads](runs/settings-and-stale-reads.md). One command times [every way in](runs/ways-in.md). [The first fixes after 1.4.0](runs/after-1.4.0.md), [tests after the speed work](runs/after-the-speed-work.md) have their own tests and costs. [The last check of 1.5.0](runs/release-1.5.md) goes with [a review of its changed tests](runs/changed-tests-1.5.md). The latest figures are from [a third of the target](runs/target.md), [three regions](runs/three-regions.md), [a region's return](runs/region-returns.md) and [a quiet machine](runs/quiet-machine.md).
 
 ## Bugs
 

@@ -6,17 +6,20 @@ Older bugs are in [the journal's index](../README.md#bugs).
 ## Open
 
 - [busy-scanners-catch-up-late](busy-scanners-catch-up-late.md)
+- [called-off-refill-bars-a-spare-node](called-off-refill-bars-a-spare-node.md)
 - [cold-page-reads-every-table](cold-page-reads-every-table.md)
-- [copied-events-are-not-holes](copied-events-are-not-holes.md)
-- [dead-joiners-and-one-death](dead-joiners-and-one-death.md)
-- [early-removal-spoils-the-old-disk](early-removal-spoils-the-old-disk.md)
 - [id-reused-on-another-shard](id-reused-on-another-shard.md)
 - [idle-node-feeds-its-ballast-to-a-writer](idle-node-feeds-its-ballast-to-a-writer.md)
 - [lost-nodes-started-on-fast-clocks](lost-nodes-started-on-fast-clocks.md)
+- [most-keepers-gone-before-a-change](most-keepers-gone-before-a-change.md)
 - [moving-load-overtakes-after-an-outage](moving-load-overtakes-after-an-outage.md)
+- [new-keys-strand-a-consumer](new-keys-strand-a-consumer.md)
 - [overload-loses-goodput](overload-loses-goodput.md)
 - [ownerless-shard-puts-off-deadlines](ownerless-shard-puts-off-deadlines.md)
 - [paced-median-is-late](paced-median-is-late.md)
+- [part-passes-an-earlier-write](part-passes-an-earlier-write.md)
+- [paused-node-holds-http-clients](paused-node-holds-http-clients.md)
+- [real-disks-wait-for-each-other](real-disks-wait-for-each-other.md)
 - [reboot-during-rebuild-stops-shards](reboot-during-rebuild-stops-shards.md)
 - [reboot-without-a-region-sinks-the-rate](reboot-without-a-region-sinks-the-rate.md)
 - [recovery-on-mended-clocks](recovery-on-mended-clocks.md)
@@ -25,6 +28,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [restored-old-outbox-misses-a-second-id](restored-old-outbox-misses-a-second-id.md)
 - [root-takes-the-ballast](root-takes-the-ballast.md)
 - [running-copy-stops-real-nodes](running-copy-stops-real-nodes.md)
+- [slow-heir-commits-a-part-late](slow-heir-commits-a-part-late.md)
 - [slow-heir-puts-off-deadlines](slow-heir-puts-off-deadlines.md)
 - [slow-link-puts-off-deadlines](slow-link-puts-off-deadlines.md)
 - [small-log-overtakes-a-quick-consumer](small-log-overtakes-a-quick-consumer.md)
@@ -33,6 +37,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [thin-route-is-braided](thin-route-is-braided.md)
 - [two-bad-disks-lose-a-write](two-bad-disks-lose-a-write.md)
 - [upgraded-record-loses-sound-events](upgraded-record-loses-sound-events.md)
+- [waiting-writes-take-the-last-places](waiting-writes-take-the-last-places.md)
 - [write-takes-more-bytes](write-takes-more-bytes.md)
 - [wrong-names-outlast-a-cut](wrong-names-outlast-a-cut.md)
 
@@ -43,17 +48,19 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [catalog-forgets-an-edit](catalog-forgets-an-edit.md)
 - [clients-leave-a-cluster-that-answers](clients-leave-a-cluster-that-answers.md)
 - [collector-keeps-an-overload-going](collector-keeps-an-overload-going.md)
+- [copied-events-are-not-holes](copied-events-are-not-holes.md)
 - [copy-follows-a-spared-voter](copy-follows-a-spared-voter.md)
 - [copy-meets-only-new-disks](copy-meets-only-new-disks.md)
 - [cut-after-a-leap-without-a-lineage](cut-after-a-leap-without-a-lineage.md)
 - [cut-after-a-small-leap](cut-after-a-small-leap.md)
-- [dead-home-stops-healthy-shards](dead-home-stops-healthy-shards.md)
+- [dead-joiners-take-the-keepers](dead-joiners-take-the-keepers.md)
 - [do-without-gives-up-a-paused-witness](do-without-gives-up-a-paused-witness.md)
 - [drill-loses-its-room](drill-loses-its-room.md)
 - [early-clock-expires-young-write](early-clock-expires-young-write.md)
+- [early-removal-spoils-the-old-disk](early-removal-spoils-the-old-disk.md)
 - [erased-text-stays-in-new-images](erased-text-stays-in-new-images.md)
+- [failed-export-sums-to-zero](failed-export-sums-to-zero.md)
 - [fast-time-hides-a-sent-write](fast-time-hides-a-sent-write.md)
-- [follow-ups-of-a-part-cross](follow-ups-of-a-part-cross.md)
 - [full-links-cost-leases](full-links-cost-leases.md)
 - [hot-shard-has-no-machine-with-room](hot-shard-has-no-machine-with-room.md)
 - [hot-shard-passes-round-its-replicas](hot-shard-passes-round-its-replicas.md)
@@ -100,6 +107,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [starting-node-trusts-own-clock](starting-node-trusts-own-clock.md)
 - [token-ends-mid-queue-loses-write](token-ends-mid-queue-loses-write.md)
 - [token-returns-after-a-long-outage](token-returns-after-a-long-outage.md)
+- [trails-slow-a-sound-failover](trails-slow-a-sound-failover.md)
 - [undone-write-passes-a-later-one](undone-write-passes-a-later-one.md)
 - [unreadable-data-folder](unreadable-data-folder.md)
 - [woken-owner-floods-its-heir](woken-owner-floods-its-heir.md)
@@ -124,10 +132,12 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [archived-backup-bars-new-ones](archived-backup-bars-new-ones.md)
 - [backdated-ids-starve](backdated-ids-starve.md)
 - [backup-after-erasure-has-the-events](backup-after-erasure-has-the-events.md)
+- [backup-ends-with-its-first-token](backup-ends-with-its-first-token.md)
 - [backup-has-an-erased-follow-up](backup-has-an-erased-follow-up.md)
 - [backup-pass-never-ends](backup-pass-never-ends.md)
 - [backup-stops-behind-a-cut-off-node](backup-stops-behind-a-cut-off-node.md)
 - [backup-waits-for-a-silent-zone](backup-waits-for-a-silent-zone.md)
+- [backup-waits-twice-for-a-silent-node](backup-waits-twice-for-a-silent-node.md)
 - [bad-inode-stops-a-backups-pruning](bad-inode-stops-a-backups-pruning.md)
 - [bad-lineage-shuts-a-shard](bad-lineage-shuts-a-shard.md)
 - [bad-sector-in-a-folder](bad-sector-in-a-folder.md)
@@ -208,7 +218,9 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [dead-feeds-silence-live-ones](dead-feeds-silence-live-ones.md)
 - [dead-feeds-starve-writes](dead-feeds-starve-writes.md)
 - [dead-feeds-stop-live-reads](dead-feeds-stop-live-reads.md)
+- [dead-home-stops-healthy-shards](dead-home-stops-healthy-shards.md)
 - [dead-joiner-stops-a-lone-node](dead-joiner-stops-a-lone-node.md)
+- [dead-joiners-and-one-death](dead-joiners-and-one-death.md)
 - [dead-part-locks-a-sound-record](dead-part-locks-a-sound-record.md)
 - [dead-photos-keep-their-room](dead-photos-keep-their-room.md)
 - [dead-reads-starve-go-writes](dead-reads-starve-go-writes.md)
@@ -298,6 +310,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [follow-up-look-up-raises-alert](follow-up-look-up-raises-alert.md)
 - [follow-up-outlives-erasure](follow-up-outlives-erasure.md)
 - [follow-up-write-overtaken](follow-up-write-overtaken.md)
+- [follow-ups-of-a-part-cross](follow-ups-of-a-part-cross.md)
 - [foreign-json-taken-for-an-answer](foreign-json-taken-for-an-answer.md)
 - [founders-spelt-otherwise](founders-spelt-otherwise.md)
 - [four-replicas-lose-a-zone](four-replicas-lose-a-zone.md)
@@ -377,6 +390,8 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [job-resumes-on-a-damaged-image](job-resumes-on-a-damaged-image.md)
 - [json-answers-print-terminal-controls](json-answers-print-terminal-controls.md)
 - [jump-between-owners-expires-a-young-id](jump-between-owners-expires-a-young-id.md)
+- [kafka-parts-exit-at-their-first-start](kafka-parts-exit-at-their-first-start.md)
+- [kafka-rights-of-the-manual-are-too-few](kafka-rights-of-the-manual-are-too-few.md)
 - [kafka-segment-below-a-hosted-minimum](kafka-segment-below-a-hosted-minimum.md)
 - [kafka-topics-are-too-weak](kafka-topics-are-too-weak.md)
 - [keep-cannot-free-a-full-destination](keep-cannot-free-a-full-destination.md)
@@ -531,6 +546,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [one-paused-machine-holds-time-back](one-paused-machine-holds-time-back.md)
 - [one-paused-machine-puts-off-all-deadlines](one-paused-machine-puts-off-all-deadlines.md)
 - [one-slewing-clock](one-slewing-clock.md)
+- [one-slow-clock-reopens-old-ids](one-slow-clock-reopens-old-ids.md)
 - [one-start-past-2200-ends-writes](one-start-past-2200-ends-writes.md)
 - [one-strand-ends-a-link](one-strand-ends-a-link.md)
 - [one-suspended-node](one-suspended-node.md)
@@ -647,6 +663,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [refusals-keep-a-token-overdue](refusals-keep-a-token-overdue.md)
 - [refusals-lengthen-the-longest-wait](refusals-lengthen-the-longest-wait.md)
 - [refused-consumers-count-as-taken](refused-consumers-count-as-taken.md)
+- [refused-finalize-ends-the-way-back](refused-finalize-ends-the-way-back.md)
 - [refused-list-waits-in-silence](refused-list-waits-in-silence.md)
 - [refused-put-fills-the-disk](refused-put-fills-the-disk.md)
 - [refused-put-keeps-its-turn](refused-put-keeps-its-turn.md)

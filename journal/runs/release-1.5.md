@@ -1,0 +1,1 @@
+# The last check of 1.5.0
