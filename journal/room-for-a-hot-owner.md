@@ -100,4 +100,4 @@ The load machines had four cores as before, and none was under 37% idle. The clo
 ### The backup
 
 Its first copy was complete at second 75, where the second run's was at 33. From then on no entry passed for a leap, and the lag in the calm part was 6.6 s at most.
-At the zone's cut [one pass took 6.9 s](runs/fleet/mended-3/passes.txt), and still lacked nine shards. The next took 3 s, and each cut took a second more to save. One shard was then given a new image. [A later page](fleet-in-format-10.md) traces those passes.
+At the zone's cut [one pass took 6.9 s](runs/fleet/mended-3/passes.txt), and still lacked nine shards. The next took 3 s, and each cut took a second more to save. One shard was then given a new image. [A later page](bugs/backup-waits-twice-for-a-silent-node.md) traces those passes, and [the next run](fleet-in-format-10.md) followed its mend.

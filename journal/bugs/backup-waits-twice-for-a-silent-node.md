@@ -29,6 +29,7 @@ The records can't say how much of the 6.9 s was the look.
 **Cost.** If one request to a slow node times out, the pass no longer waits for another to the same node. The patience still grows from pass to pass until such a node is heard. No write's path changed.
 
 **What is left.** Each glance still takes a second while a node is silent, and a pass still waits 3 s for a failover. With the fleet's other figures that makes 8 to 9 s, which leaves little room.
+In [the next run](../fleet-in-format-10.md#the-backup) the lag at the zone's cut was 10.6 s, as [the pass before it was slow](backup-lags-while-images-are-renewed.md).
 
 **Tests.** `TestAPassDoesNotAskAgainANodeThatItGaveUp`, `TestAPassDoesNotAwaitANodeThatItGaveUp` and `TestTheGlanceOfACutSparesALatePassItsLook` in `backup` each fail without the fix.
 The earlier tests had an endless patience, or only asked that a pass ends at all.

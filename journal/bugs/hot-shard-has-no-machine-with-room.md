@@ -25,7 +25,8 @@ The first run's build applied 7,826 and 2,105 hot writes a second, and the secon
 **The cause that we missed.** In the backlog those owners admitted 16 to 50 calls a round, as admission had not found the rounds' overhead in time. Each write also cost its own packets, and a ping, however far behind the owner was.
 
 **Fix.** Admission takes the host's word for that overhead. The Go library gathers the writes that follow a late one, pings a busy node less, and sends less to a shard that refuses it.
-[The design's page](../room-for-a-hot-owner.md) has each change's gain and cost. On the fleet [the longest wait was then 4.7 s](../room-for-a-hot-owner.md#the-fleets-answer), in one run on kinder hosts. On one machine, an owner whose packets leave it hardly any time still passes 10 s in some runs.
+[The design's page](../room-for-a-hot-owner.md) has each change's gain and cost. On the fleet [the longest wait was then 4.7 s](../room-for-a-hot-owner.md#the-fleets-answer), in one run on kinder hosts, and [3.9 s in the next](../fleet-in-format-10.md). On one machine, an owner whose packets leave it hardly any time still passes 10 s in some runs.
 
 **Tests.** `bench/hot-owner` shows it on real processes. `TestAnOverheadThatTheHostSeesIsAllowedForAtOnce`, `TestABusyOwnerThatFallsBehindGetsFewerPackets` and `TestAShardWhoseOwnerHasNoRoomIsSentLess` each fail without their fix.
+What is left has no script in `test/known`, as it shows only in some runs, and on a quiet machine.
 No expected failure shows what is left, as it needs a crowded machine and shows only in some runs.

@@ -22,7 +22,7 @@ We did not add up answers over several passes, because the cluster's time may st
 **Fix,** for the first cause. A node follows how its own time keeps to its stopwatch (`core/steady.go`). When it gives a backup the log, its own entries open no span unless its own time has lately outrun that.
 That needs no new format, and costs a write nothing. An entry that is read from another node, or after the shard has moved again, is judged as before.
 
-In [the next run on 120 machines](../room-for-a-hot-owner.md#the-backup) no entry passed for a leap. The lag still reached 12.5 s when a zone was cut off, as two passes were slow.
+In [the next run on 120 machines](../room-for-a-hot-owner.md#the-backup) no entry passed for a leap. The lag still reached 12.5 s when a zone was cut off, as [a pass waited twice for silent nodes](backup-waits-twice-for-a-silent-node.md).
 
 **What is left** of the leaps is the second cause. Until it hears from the others, such a node can't tell its stall from a leap. It could say afterwards that their rows bore its time out.
 
