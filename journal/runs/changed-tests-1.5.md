@@ -26,3 +26,6 @@ Someone who wrote none of these changes read each, and asked whether the test st
 | The check of order across copies (b2b5560d) | Stricter | Each new exception is a part of an old one. The former script's story is now an ordinary test. |
 | The test that replaced `copied-events-are-not-holes` (98ad2662) | Stricter | It has the same story on real nodes, and reads every replica. |
 | The script `saved-onto-what-is-cut-short` keeps the file's date (a1fabdf4) | As strict | It now shows what the fix has left. |
+| Two transcripts of farewells gain the cancel (b2b5560d) | As strict | We did not read their lines. Their stories demand the same results as before. |
+| Four planted bugs are caught by stories, and no longer by seeds (badeafca, 87c121ad, 9b3e3b9d) | As strict for those lines | Each edit is the same, and must still break a named promise. But **the random seeds had stopped finding them**, or did so too rarely, so these four no longer show that the seeds would find such a bug. |
+| `follow-up-ignores-a-lock` is hunted in format 9 (badeafca) | As strict | Format 10 defers a follow-up before that line, and has a planted bug for the deferred ones. |

@@ -58,7 +58,7 @@ Someone who wrote none of the code judged each against the code, tests and manua
 | A returning node needs a fifth of its absence. | Back, with the slower rate for short processors | `replayMultiple` in `core/replay.go`. **No test holds the rate.** |
 | Five limits of new features were only in the journal. | Back | They are an idle shard's start time, three nodes' witnesses, a part's dead shard, an import's names, and erased events at a peak. |
 | The README lacked the worst bugs, and that a follow-up can be refused. | Back | The bound of 0.5 s for a crash is in the guarantees alone. |
-| Each known issue had an expected failure. | **Not mended** | Most have one. Besides those above, about a dozen lines of the known issues have none. |
+| Each known issue had an expected failure. | **Not mended** | Most have one. But about twenty of the pages that the known issues link to have no script of their name. |
 | Few tests of real nodes run in an older format. | **Not mended** | That is now true of format 9 too. Mostly the tests of upgrades and of old data run there. The simulator has `TestSeedsInFormat9`. |
 | Only a library keeps the order of writes with parts. | Open, and newly listed | [part-passes-an-earlier-write](../bugs/part-passes-an-earlier-write.md). We showed it on real nodes. |
 | A client needs 4 to 10 s to leave a silent node. | Open, and newly listed | [paused-node-holds-http-clients](../bugs/paused-node-holds-http-clients.md). The 4 s keep the requirement. A paused node cost Python 10.02 s on real nodes, which does not. |
