@@ -9,10 +9,10 @@ With two dead joiners it took one founder's death and another's restart.
 
 **Cause.** A node became a keeper within a second of its first report. So the joiners were most of the keepers, and a node that restarts needs half of those. The [rule for the time](dead-joiners-and-one-death.md) already did without joiners, and its script's joiners never report.
 
-**Fix.** A node becomes a keeper only once its join has ended (`wantedKeepers` in `cluster/keepers.go`). One that an earlier version has chosen stays.
+**Fix.** If so many nodes join that the others could not do without them, they become keepers only as their joins end (`wantedKeepers` in `cluster/keepers.go`). One that an earlier version has chosen stays.
 
 **What is left.** Two dead joiners can hold two of the catalog's five seats. If a founder dies too before the seats have moved, the catalog is down until one of them is back, and the shards serve on. Nodes that die after their joins have ended count as any others.
 
-**Cost.** A new node is a keeper a few seconds later. A cluster that grows to five nodes has none until then, and nor has one of five while a replacement joins.
+**Cost.** A cluster that grows from three nodes has no keepers until the new ones have their first shards, which [can leave it without any](death-in-a-growth-leaves-no-keepers.md).
 
-**Test.** `TestANodeBecomesAKeeperOnlyOnceItHasJoined` in `internal/base/cluster`. The test's three stories on real nodes now end with every shard served.
+**Test.** `TestJoinersBecomeKeepersOnlyIfTheOthersCanDoWithoutThem` in `internal/base/cluster`. The test's three stories on real nodes now end with every shard served.

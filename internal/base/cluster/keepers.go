@@ -110,11 +110,14 @@ func (m *Map) mayVote(shard int, voters Voters) []NodeID {
 }
 
 // wantedKeepers chooses among the nodes that stay. If those are too few for any list, a draining node counts for as long as it may vote.
-// A silent keeper stays one, and no other silent node becomes one. Nor does a joining node, so the others can do without it.
+// A silent keeper stays one, and no other silent node becomes one. Nor do joining nodes, if they are too many.
 func (m *Map) wantedKeepers(reports map[NodeID]Report, voters Voters) KeeperList {
+	established := slices.DeleteFunc(m.staying(), func(n Node) bool { return n.Joining })
+	// Half of the keepers must be left if all joiners die, and one more node.
+	tooManyJoin := 2*(len(established)-1) < len(m.staying())
 	diskOf := func(n Node) DiskID {
 		kept := m.Keepers.List.diskOf(n.ID)
-		if n.Joining && kept == 0 {
+		if n.Joining && tooManyJoin && kept == 0 {
 			return 0
 		}
 		return cmp.Or(reports[n.ID].Disk, kept)

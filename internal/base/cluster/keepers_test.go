@@ -69,21 +69,30 @@ func TestKeepersChangeOnlyOnceEveryNodeKnows(t *testing.T) {
 	require.False(t, editKeepers(m, reports))
 }
 
-func TestANodeBecomesAKeeperOnlyOnceItHasJoined(t *testing.T) {
+func TestJoinersBecomeKeepersOnlyIfTheOthersCanDoWithoutThem(t *testing.T) {
+	for _, c := range []struct{ established, joining, keepers int }{
+		{3, 2, 0}, {3, 4, 0}, {4, 1, 5}, {4, 2, 6}, {4, 3, 0}, {5, 3, 8}, {5, 4, 5},
+	} {
+		m, reports := fleet(c.established + c.joining)
+		m.Keepers = Keepers{}
+		for i := c.established; i < len(m.Nodes); i++ {
+			m.Nodes[i].Joining = true
+		}
+		for range 2 {
+			editKeepers(m, reports)
+			for _, n := range m.Nodes {
+				save(m, reports, n.ID)
+			}
+		}
+		require.Len(t, m.Keepers.List, c.keepers, "%+v", c)
+	}
+}
+
+func TestAJoinerThatIsAKeeperStaysOne(t *testing.T) {
 	m, reports := fleet(7)
-	m.Keepers = Keepers{}
 	for i := 3; i < 7; i++ {
 		m.Nodes[i].Joining = true
 	}
-	require.False(t, editKeepers(m, reports))
-
-	m.Nodes[3].Joining, m.Nodes[4].Joining = false, false
-	require.True(t, editKeepers(m, reports))
-	save(m, reports, 1, 2, 3, 4, 5, 6, 7)
-	require.True(t, editKeepers(m, reports))
-	require.Equal(t, KeeperList{{1, 1}, {2, 2}, {3, 3}, {4, 4}, {5, 5}}, m.Keepers.List)
-
-	m.Nodes[4].Joining = true // An earlier version has chosen it.
 	require.False(t, editKeepers(m, reports))
 }
 
