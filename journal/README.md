@@ -91,6 +91,7 @@ It tells how things stood when it was written. The [docs](../docs) say what is t
 | [Giving way at the first stall](first-stall.md) | A starved machine handed its shards over at once, which gained nothing on real machines |
 | [Where the time goes](where-the-time-goes.md) | Single writes, followed across 120 machines |
 | [Two releases on one fleet](fleet-in-turn.md) | 1.3.0 against 1.4.0, three designs that gained little, and a hot shard that sank the fleet |
+| [The fleet in format 10](fleet-in-format-10.md) | Writes keep their 10 s on 120 machines, and the backup does not |
 | [The fleet after the mends](fleet-after-the-mends.md) | Two runs: one kept the 10 s through both faults, and in one the hottest shard had no machine with room |
 | [News of owners](news-of-owners.md) | Gossip tells nodes and hub servers where shards have gone |
 | [The longest waits](waits.md) | Five that missed their limits, and why |

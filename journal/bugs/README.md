@@ -5,9 +5,11 @@ Older bugs are in [the journal's index](../README.md#bugs).
 
 ## Open
 
+- [backup-lags-while-images-are-renewed](backup-lags-while-images-are-renewed.md)
 - [busy-scanners-catch-up-late](busy-scanners-catch-up-late.md)
 - [called-off-refill-bars-a-spare-node](called-off-refill-bars-a-spare-node.md)
 - [cold-page-reads-every-table](cold-page-reads-every-table.md)
+- [death-in-a-growth-leaves-no-keepers](death-in-a-growth-leaves-no-keepers.md)
 - [id-reused-on-another-shard](id-reused-on-another-shard.md)
 - [idle-node-feeds-its-ballast-to-a-writer](idle-node-feeds-its-ballast-to-a-writer.md)
 - [lost-nodes-started-on-fast-clocks](lost-nodes-started-on-fast-clocks.md)
@@ -81,6 +83,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [old-disk-forks-from-a-fellow](old-disk-forks-from-a-fellow.md)
 - [old-disks-serve-after-recovery](old-disks-serve-after-recovery.md)
 - [old-outbox-backup](old-outbox-backup.md)
+- [one-slow-clock-reopens-old-ids](one-slow-clock-reopens-old-ids.md)
 - [one-token-stops-follow-ups](one-token-stops-follow-ups.md)
 - [outbox-goes-back-in-time](outbox-goes-back-in-time.md)
 - [outbox-goes-back-to-a-given-up-restore](outbox-goes-back-to-a-given-up-restore.md)
@@ -546,7 +549,6 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [one-paused-machine-holds-time-back](one-paused-machine-holds-time-back.md)
 - [one-paused-machine-puts-off-all-deadlines](one-paused-machine-puts-off-all-deadlines.md)
 - [one-slewing-clock](one-slewing-clock.md)
-- [one-slow-clock-reopens-old-ids](one-slow-clock-reopens-old-ids.md)
 - [one-start-past-2200-ends-writes](one-start-past-2200-ends-writes.md)
 - [one-strand-ends-a-link](one-strand-ends-a-link.md)
 - [one-suspended-node](one-suspended-node.md)

@@ -1,6 +1,6 @@
 # one-slow-clock-reopens-old-ids
 
-**State.** Fixed. Version 1.4.0 has the same line of code.
+**State.** Fixed in part. Version 1.4.0 has the same line of code.
 
 **Found by** an independent test of the core, with the recorder.
 
@@ -13,4 +13,7 @@ The first vote then took that guess, and the later correction counted as a jump,
 
 **Cost.** None.
 
-**Test.** `TestAClockThatIsBrieflySlowInAnOutageSetsNoTimeBack` in `internal/engine/clock` finds the time 39 s late without the fix.
+**What is left.** An independent test of the fix had the same result if the third node had also restarted or been paused during the outage. It then has no uptime to go by, and its clock's step looks like the mending of a fast clock.
+No fix was tried for that. With the default window, both the outage and the step must pass about two minutes.
+
+**Test.** `TestAClockThatIsBrieflySlowInAnOutageSetsNoTimeBack` in `internal/engine/clock` finds the time 39 s late without the fix. `test/known/one-slow-clock-reopens-old-ids` shows what is left, and is expected to fail.
