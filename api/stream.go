@@ -37,8 +37,8 @@ const (
 	// KnownHeader has the id of the client's cluster. If the client has followed a restore, its first cluster's id and a plus sign come before that.
 	// If it has been told a SourceHeader, a slash and that text come last.
 	KnownHeader = "Waybill-Known"
-	// SourceHeader is in the answer of a restored cluster to a client that knows no other. It has the id of the cluster that was backed up,
-	// a hyphen, and the time of the restore.
+	// SourceHeader is in the answer of a restored cluster to a client that lacks the time of that restore. It has the id of a cluster
+	// that was backed up, a hyphen, and that time.
 	SourceHeader = "Waybill-Source"
 	// UnrelatedHeader is in an answer if the request's LineageHeader or KnownHeader shows that this cluster is no real restore of the client's.
 	UnrelatedHeader = "Waybill-Unrelated"

@@ -42,7 +42,7 @@ type clusterMap struct {
 	direct bool
 	id     string // or "" until a node has told it
 	first  string // the id of the first cluster that it has had
-	source string // what the first was restored from, and when, or ""
+	source string // what was last told in api.SourceHeader, or ""
 	shards int    // fixed by the first map
 	nodes  []*node
 

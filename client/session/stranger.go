@@ -13,7 +13,7 @@ import (
 var clusterText = regexp.MustCompile(`^[\w-]{1,64}(\+[\w-]{1,64})?(/[\w-]{1,64})?$`)
 
 // NamesCluster reports whether text is a cluster's id, or the ids of a cluster and of a restore of it with a plus sign between them.
-// If the first was itself restored, a slash and what it has told in api.SourceHeader may follow.
+// If either was restored, a slash and what was last told in api.SourceHeader may follow.
 func NamesCluster(text string) bool { return clusterText.MatchString(text) }
 
 // Cluster returns a text that NamesCluster takes, or "".
@@ -66,9 +66,8 @@ func (s *Session) recognize(d *Dial) bool {
 	default:
 		return false
 	}
-	if m.take(d.Cluster); m.id == m.first {
-		m.source = cmp.Or(m.source, d.Source)
-	}
+	m.take(d.Cluster)
+	m.source = cmp.Or(d.Source, m.source)
 	return true
 }
 

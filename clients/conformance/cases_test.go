@@ -78,6 +78,7 @@ var ruleCases = []testCase{
 	{"outbox-remembers-its-cluster", time.Minute, outboxRemembersItsCluster},
 	{"outbox-finds-a-smaller-restore", time.Minute, outboxFindsASmallerRestore},
 	{"outbox-finds-a-second-restore", time.Minute, outboxFindsASecondRestore},
+	{"outbox-shuns-a-given-up-restore", time.Minute, outboxShunsAGivenUpRestore},
 	{"restored-cluster-loses-an-address", time.Minute, restoredClusterLosesAnAddress},
 	{"garbled-on-the-way", time.Hour, garbledOnTheWay},
 	{"outbox-restored-invalid", time.Hour, outboxRestoredInvalid},
@@ -132,7 +133,7 @@ var nodesOf = map[string]int{"outbox-dead-shard": 5, "calls-to-a-dead-shard": 5,
 // needNewNodes has the cases that nodes of 1.3.0 can't pass.
 var needNewNodes = []string{
 	"stranger-at-a-nodes-address", "old-machines", "unrelated-cluster", "named-cluster", "rehearsed-cluster", "restored-stranger", "outbox-remembers-its-cluster",
-	"outbox-finds-a-smaller-restore", "outbox-finds-a-second-restore", "outboxes-share-a-client",
+	"outbox-finds-a-smaller-restore", "outbox-finds-a-second-restore", "outbox-shuns-a-given-up-restore", "outboxes-share-a-client",
 }
 
 func runCases(t *testing.T, language, driver string) {

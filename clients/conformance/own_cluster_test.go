@@ -238,6 +238,42 @@ func outboxFindsASecondRestore(t *testing.T, r *rig) {
 	requireApplied(t, put()(), collected(1)...)
 }
 
+// outboxShunsAGivenUpRestore first uses a file on the original, and has it follow two restores. It must go back to an earlier one only if it is told to.
+func outboxShunsAGivenUpRestore(t *testing.T, r *rig) {
+	settings, _ := withOutbox(t)
+	var d *driver
+	put := func() (join func() reply) {
+		if d != nil {
+			d.do("close", object{})
+			d.kill()
+		}
+		d = r.start(settings)
+		number := d.put(parcel, "scanned")
+		return func() reply { return d.wait(number) }
+	}
+	requireApplied(t, put()(), collected(1)...)
+	unseen, givenUp, kept := startOtherCluster(t), startOtherCluster(t), startOtherCluster(t)
+	for _, restored := range []*devcluster.Node{unseen, givenUp, kept} {
+		r.restoreInto(restored)
+	}
+	for _, followed := range []*devcluster.Node{givenUp, kept} {
+		r.giveAllAddressesTo(followed)
+		requireApplied(t, put()(), collected(2)...)
+	}
+
+	for i, wrong := range []*devcluster.Node{givenUp, unseen} {
+		requests := r.giveAllAddressesTo(wrong)
+		join := put()
+		require.Eventually(t, func() bool { return requests.Load() >= 15 }, 2*patience, 10*time.Millisecond)
+		r.giveAllAddressesTo(kept)
+		requireApplied(t, join(), collected(3+i)...)
+	}
+
+	r.giveAllAddressesTo(givenUp)
+	settings["cluster"] = r.clusterOf(givenUp)
+	requireApplied(t, put()(), collected(3)...)
+}
+
 // outboxesShareAClient opens a second file on an outbox's client. Neither a stranger's nor one from before a restore may take the first away from its cluster.
 func outboxesShareAClient(t *testing.T, r *rig) {
 	use := func(settings object) {

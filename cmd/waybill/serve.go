@@ -214,12 +214,13 @@ func (s *serveCommand) run(ctx context.Context) error {
 	extra.HandleFunc("/debug/pprof/trace", pprof.Trace)
 	config := server.Config{
 		Backend: n, Gather: n.Gather, Turn: n.Turn, Prompt: n.Prompt, Overloaded: n.Overloaded, Halted: n.Halted, Lineage: n.Lineage, Room: n.Room, CallMemory: n.CallMemory(),
-		Lacks:           n.Lacks,
-		IsUnrelatedTo:   n.IsUnrelatedTo,
-		Source:          n.Source,
-		IsRestoredAfter: n.IsRestoredAfter,
-		News:            n.News,
-		Logger:          s.node.Logger, Registry: registry, Changes: n.Changes, List: n.List, Extra: extra, HostNames: s.ownNames(),
+		Lacks:            n.Lacks,
+		IsUnrelatedTo:    n.IsUnrelatedTo,
+		Source:           n.Source,
+		IsRestoredAfter:  n.IsRestoredAfter,
+		IsRestoredBefore: n.IsRestoredBefore,
+		News:             n.News,
+		Logger:           s.node.Logger, Registry: registry, Changes: n.Changes, List: n.List, Extra: extra, HostNames: s.ownNames(),
 	}
 	if credentials := s.node.Credentials; credentials != nil {
 		config.TLS = credentials.ForClients()

@@ -168,6 +168,11 @@ func (n *Node) IsRestoredAfter(source string) bool {
 	return n.Cluster() != "" && n.catalog.Map().IsRestoredAfter(source)
 }
 
+// IsRestoredBefore reports whether it is an earlier one.
+func (n *Node) IsRestoredBefore(source string) bool {
+	return n.Cluster() != "" && n.catalog.Map().IsRestoredBefore(source, n.Now())
+}
+
 // Source says whose place this cluster has taken by a restore, and when. It is "" for any other.
 func (n *Node) Source() string {
 	if n.Cluster() == "" {

@@ -43,7 +43,7 @@ An outbox whose first contact was with a stranger keeps to that one until it is 
 - A restore of its cluster that was a rehearsal, but was not declared as one, or was made in format 8 or runs on nodes of 1.4.0. A detached copy of a restored cluster is such a one too.
 - Any restored cluster whose nodes are of 1.4.0, if the client is running and its own cluster has had a restore or a recovery.
 - The first cluster of an outbox that has followed a restore and was then restarted, unless that cluster is retired. An operator may have given the restore up.
-- An earlier restore of its first cluster that was given up and not retired, by reading.
+- A restore of its first cluster that was given up and not retired, [unless the client knows its own to be the later](outbox-goes-back-to-a-given-up-restore.md).
 - A cluster that was restored twice in format 8, and so does not know its ancestors, or any cluster of 1.3.0.
 
 A client of plain HTTP is safe only if it sends `Waybill-Cluster`.

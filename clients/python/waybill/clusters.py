@@ -2,7 +2,7 @@
 
 Both are an id. Once the client has followed a restore, an outbox keeps the first cluster's id too, and a plus sign between them.
 Nodes are asked whether they have replaced the first, since a second restore of one backup may not know of the other.
-If the first was itself restored, a slash, the id of its source, a hyphen and the time of that restore come last, for the same reason.
+After any restore, a slash, the id of a source, a hyphen and the restore's time come last, so that nodes can tell a later restore from an earlier one.
 """
 
 import base64

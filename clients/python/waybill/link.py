@@ -79,7 +79,7 @@ class Link:
         self._told, self._first = cluster, ""
         # The client was told its cluster or remembers it, and that has not answered yet.
         self._is_unheard = False
-        # The cluster that the first was restored from, and whether an outbox has been opened on this client.
+        # What was last told in Waybill-Source, and whether an outbox has been opened on this client.
         self._source, self._has_outbox = "", False
         self._keep_to(cluster)
 
@@ -191,8 +191,7 @@ class Link:
                     self._first = self._first or self._cluster
                     self._is_unheard = False
                     self._cluster, self._named, self._outvoted_at = cluster, [""] * count, {}
-                    if self._first in ("", cluster):
-                        self._source = self._source or source
+                    self._source = source or self._source
 
     def leave(self, visit: int) -> bool:
         """Goes on to another address, or returns False if only an old connection has broken."""

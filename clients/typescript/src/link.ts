@@ -66,7 +66,7 @@ export class Link {
   // The cluster that the program has named, and the first that the client has left for a restored one.
   readonly #told: string;
   #first = "";
-  /** The cluster that the first was restored from. */
+  /** What was last told in Waybill-Source. */
   #source = "";
   #hasOutbox = false;
   /** The client was told its cluster or remembers it, and that has not answered yet. */
@@ -265,9 +265,7 @@ export class Link {
         this.#isUnheard = false;
         this.#named.fill("");
         this.#outvotedAt.length = 0;
-        if (["", cluster].includes(this.#first)) {
-          this.#source ||= source;
-        }
+        this.#source = source || this.#source;
       }
     }
   }

@@ -35,18 +35,43 @@ func (m *Map) Source() string {
 	if m.Restore == nil || m.Restoring() || slices.Contains(m.Predecessors.Clusters, m.ID) {
 		return ""
 	}
-	return m.Restore.Source + "-" + strconv.FormatUint(m.Restore.Fence, 10)
+	return joinSource(m.Restore.Source, m.Restore.Fence)
 }
 
 // IsRestoredAfter reports whether this cluster has replaced another restore's source, and has done so later than that restore.
 // An earlier one may have been given up for it. The text is what the other's Source has returned.
 func (m *Map) IsRestoredAfter(source string) bool {
+	id, fence, ok := splitSource(source)
+	return ok && m.Source() != "" && m.Restore.Fence > fence && m.Replaced().Lists(FirstLineage(id))
+}
+
+// IsRestoredBefore reports whether this cluster is an earlier restore than the one of that text, and so may have been given up for it.
+// A restore that seems to lie ahead was made on fast clocks, and proves nothing. now is 0 while the time is unknown.
+func (m *Map) IsRestoredBefore(source string, now uint64) bool {
+	_, fence, ok := splitSource(source)
+	return ok && m.Source() != "" && m.Restore.Fence < fence && (now == 0 || fence <= now)
+}
+
+// RenewedSource returns what a client of a cluster with the Source own must keep in place of known, or "" if that is right.
+// The id stays, as it is that of the oldest cluster whose restores the client may follow. The time is that of its present cluster.
+func RenewedSource(known, own string) string {
+	id, knownFence, ok := splitSource(known)
+	_, fence, restored := splitSource(own)
+	switch {
+	case !ok || !restored:
+		return own
+	case fence == knownFence:
+		return ""
+	}
+	return joinSource(id, fence)
+}
+
+func joinSource(id string, fence uint64) string { return id + "-" + strconv.FormatUint(fence, 10) }
+
+func splitSource(source string) (id string, fence uint64, ok bool) {
 	at := strings.LastIndexByte(source, '-')
 	fence, err := strconv.ParseUint(source[at+1:], 10, 64)
-	if at < 0 || err != nil || m.Source() == "" {
-		return false
-	}
-	return m.Restore.Fence > fence && m.Replaced().Lists(FirstLineage(source[:at]))
+	return source[:max(at, 0)], fence, at >= 0 && err == nil
 }
 
 // With returns the list with one more cluster.

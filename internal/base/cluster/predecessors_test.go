@@ -42,3 +42,22 @@ func TestOnlyALaterRestoreTakesAClientByItsSource(t *testing.T) {
 		require.False(t, restored("c", 30, "a").IsRestoredAfter(malformed))
 	}
 }
+
+func TestAnEarlierRestoreKnowsALaterOneByItsSource(t *testing.T) {
+	earlier := &Map{ID: "b", Restore: &Restore{Source: "a-1", Fence: 20}, Predecessors: Predecessors{Clusters: []string{"a-1"}}}
+	require.True(t, earlier.IsRestoredBefore("a-1-30", 40))
+	require.True(t, earlier.IsRestoredBefore("a-1-30", 0), "the time is unknown")
+	require.False(t, earlier.IsRestoredBefore("a-1-30", 25), "the other was made on fast clocks")
+	require.False(t, (&Map{ID: "a-1"}).IsRestoredBefore("a-1-30", 40), "the source itself")
+	for _, other := range []string{earlier.Source(), "a-1-10", "", "30", "a-"} {
+		require.False(t, earlier.IsRestoredBefore(other, 40), other)
+	}
+}
+
+func TestASourceKeepsItsIDAndGetsThePresentTime(t *testing.T) {
+	require.Equal(t, "b-30", RenewedSource("", "b-30"))
+	require.Equal(t, "a-1-30", RenewedSource("a-1-20", "b-30"))
+	require.Equal(t, "a-10", RenewedSource("a-20", "a-10"), "a restore has set the time back")
+	require.Empty(t, RenewedSource("a-30", "b-30"))
+	require.Empty(t, RenewedSource("a-20", ""))
+}

@@ -93,7 +93,7 @@ func (s *Server) forThisCluster(next http.HandlerFunc) http.HandlerFunc {
 		if lineage := s.lineage(); lineage != "" && s.backend.Now() != 0 {
 			w.Header().Set(api.LineageHeader, lineage)
 		}
-		if source := s.sourceFor(r, cluster); source != "" {
+		if source := s.sourceFor(r); source != "" {
 			w.Header().Set(api.SourceHeader, source)
 		}
 		if s.listsAddresses(r) {

@@ -36,15 +36,20 @@ func (s *Server) isStranger(r *http.Request) bool {
 		return false
 	}
 	first, restored, _ := strings.Cut(known, "+")
+	// This restore is older than the one that the client has followed, and has not replaced that. So it was given up.
+	if restored != "" && first != s.backend.Cluster() && s.isEarlier != nil && s.isEarlier(source) && isUnrelated(restored) {
+		return true
+	}
 	return s.unrelated(r.Header.Get(api.LineageHeader)) || first != "" && isUnrelated(first) && isUnrelated(restored)
 }
 
-// sourceFor returns what a request's client lacks to follow another restore of this cluster's backup, or "".
-func (s *Server) sourceFor(r *http.Request, own string) string {
-	if known := r.Header.Get(api.KnownHeader); s.source == nil || known != "" && known != own {
+// sourceFor returns what a request's client lacks to tell a later restore than this cluster from an earlier one, or "".
+func (s *Server) sourceFor(r *http.Request) string {
+	if s.source == nil {
 		return ""
 	}
-	return s.source()
+	_, known, _ := strings.Cut(r.Header.Get(api.KnownHeader), "/")
+	return cluster.RenewedSource(known, s.source())
 }
 
 // listsAddresses reports whether a request gives its client's addresses, and each of them is that of a node in the map.

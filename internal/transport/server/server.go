@@ -61,9 +61,10 @@ type Config struct {
 	Lacks func(lineage string) bool
 	// IsUnrelatedTo, if set, reports whether a lineage is that of another cluster, which this one has not replaced by a restore.
 	IsUnrelatedTo func(lineage string) bool
-	// Source, if set, says whose place this cluster has taken by a restore, and when. IsRestoredAfter is set with it, and takes another cluster's.
-	Source          func() string
-	IsRestoredAfter func(source string) bool
+	// Source, if set, says whose place this cluster has taken by a restore, and when. The next two are set with it, and take another cluster's.
+	Source           func() string
+	IsRestoredAfter  func(source string) bool
+	IsRestoredBefore func(source string) bool
 	// News, if set, returns the changes of owner for the streams that ask for them: see news.go.
 	News func() *route.News
 	// Room, if set, says how much work may be open, where that is less than CallMemory allows: see quota.go.
@@ -104,6 +105,7 @@ type Server struct {
 	unrelated  func(lineage string) bool
 	source     func() string
 	isLater    func(source string) bool
+	isEarlier  func(source string) bool
 	news       func() *route.News
 	changes    Changes
 	list       List
@@ -156,6 +158,7 @@ func New(config Config) *Server {
 		unrelated:      config.IsUnrelatedTo,
 		source:         config.Source,
 		isLater:        config.IsRestoredAfter,
+		isEarlier:      config.IsRestoredBefore,
 		news:           config.News,
 		changes:        config.Changes,
 		list:           config.List,

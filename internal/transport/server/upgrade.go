@@ -57,7 +57,7 @@ func (s *Server) serveUpgrade(w http.ResponseWriter, r *http.Request) {
 	if s.isStranger(r) {
 		headers += api.UnrelatedHeader + ": true\r\n"
 	}
-	if source := s.sourceFor(r, cluster); source != "" {
+	if source := s.sourceFor(r); source != "" {
 		headers += api.SourceHeader + ": " + source + "\r\n"
 	}
 	if s.listsAddresses(r) {

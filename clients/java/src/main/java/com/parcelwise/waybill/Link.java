@@ -60,7 +60,7 @@ final class Link {
     /** The cluster that the program has named, and the first that the client has left for a restored one. */
     private final String wanted;
     private String first = "";
-    /** The cluster that the first was restored from. */
+    /** What was last told in Waybill-Source. */
     private String source = "";
     private boolean hasOutbox;
     /** The client was told its cluster or remembers it, and that has not answered yet. */
@@ -224,7 +224,7 @@ final class Link {
                 isUnheard = false;
                 Arrays.fill(named, null);
                 outvotedAt.clear();
-                if (source.isEmpty() && toldSource != null && (first.isEmpty() || first.equals(told))) {
+                if (toldSource != null && !toldSource.isEmpty()) {
                     source = toldSource;
                 }
             }
