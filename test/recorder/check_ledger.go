@@ -231,16 +231,21 @@ func (a *auditor) checkAnswers(e *Entry) {
 	for _, an := range e.Answers {
 		a.counts["calls"]++
 		a.counts[an.Call+" "+an.Outcome]++
+		if an.Outcome == "expired" && e.Boxed && an.Seq == 0 {
+			a.counts["expired without an id"]++
+		}
 		settled = settled || an.Outcome != "unknown"
 		switch {
 		case an.Outcome == "other":
 			broken("L error", "not one of the library's errors")
+		case an.Outcome == "expired" && e.Boxed && an.Seq == 0 && !an.Copied:
+			broken("L unsent", "a write ended as expired that never had an id, and was in no other copy of its file")
 		case an.Outcome == "expired" && !slices.ContainsFunc(a.Losses, func(l *Loss) bool {
-			// A restore can expire only the writes of a file that was put back, for which it may have lost a claim.
+			// A restore can expire only the writes of a backup that was put back, for which it may have lost a claim.
 			if l.Shard < 0 {
-				return an.PutBack && e.T0 < l.Died+lostFor && an.T1 > l.Died
+				return an.Copied && e.T0 < l.Died+lostFor && an.T1 > l.Died
 			}
-			return e.T0 < l.Done+2*second && (e.Boxed || l.Shard == int(a.shardOf(e.Keys[0]))) && an.T1 > l.Died
+			return e.T0 < l.Done+2*second && (an.Copied || l.Shard == int(a.shardOf(e.Keys[0]))) && an.T1 > l.Died
 		}):
 			broken("L expired", "an outcome is gone, though it is still kept and no recovery covers it")
 		case an.Cause == "CONDITION_FAILED" && !e.Fails:

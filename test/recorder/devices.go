@@ -77,7 +77,8 @@ type device struct {
 	entries        map[string]*Entry
 	// onResult puts off the kill while an outbox is being emptied.
 	onResult func()
-	putBack  bool
+	// newestPutBack is the number of the newest backup that has been put back, or 0.
+	newestPutBack int64
 	// backedUpFor is the last value of backUpAt that it has acted on.
 	backedUpFor atomic.Int64
 }
@@ -122,7 +123,8 @@ func (d *device) heard(line fromDevice) {
 			e.Owed = len(e.Answers) == 0
 		} else {
 			d.onResult()
-			line.Answer.T0, line.Answer.T1, line.Answer.PutBack = e.T0, now(), d.putBack
+			line.Answer.T0, line.Answer.T1 = e.T0, now()
+			line.Answer.PutBack, line.Answer.Copied = d.newestPutBack != 0, e.N < d.newestPutBack
 			e.Owed, e.Answers = false, append(e.Answers, *line.Answer)
 		}
 	})
@@ -275,7 +277,7 @@ func (d *device) run(end time.Time) {
 				}
 			}
 		})
-		d.putBack = true
+		d.newestPutBack = max(d.newestPutBack, backup)
 		count("device put back")
 	}
 	for time.Now().Before(end) {

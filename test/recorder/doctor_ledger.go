@@ -7,6 +7,8 @@ import (
 	"maps"
 	"slices"
 	"strings"
+
+	"github.com/parcelwise/waybill/api"
 )
 
 // doctorLedger spoils a clean ledger in one way at a time, and fails unless the checker names the promise.
@@ -27,6 +29,15 @@ func doctorLedger(path string) (status int) {
 	}
 	applied := func(e *Entry) bool { return e.Answers[0].Outcome == "applied" }
 	plain := func(e *Entry) bool { return applied(e) && !e.Boxed && len(e.Keys)+len(e.Then) == 1 }
+	acrossARecovery := func(e *Entry, ofItsShard bool) bool {
+		var across, own bool
+		for _, loss := range l.Losses {
+			if loss.Shard >= 0 && e.T0 < loss.Done+2*second && e.Answers[0].T1 > loss.Died {
+				across, own = true, own || loss.covers(api.ShardOf(e.Keys[0], l.Shards))
+			}
+		}
+		return e.Boxed && !e.Answers[0].Copied && across && own == ofItsShard
+	}
 	put := func(s *State, key string, e *Entry) {
 		if s.Records[key] == nil {
 			s.Records[key] = new(Held)
@@ -88,6 +99,13 @@ func doctorLedger(path string) (status int) {
 			entry(func(e *Entry) bool { return plain(e) && len(e.Answers) > 1 }).Answers[1].Outcome = "notapplied"
 		}},
 		{"an outcome is gone early", "L expired", func() { entry(plain).Answers[0].Outcome = "expired" }},
+		{"a recovery expires a write without an id", "L unsent", func() {
+			e := entry(func(e *Entry) bool { return acrossARecovery(e, true) })
+			e.Answers[0].Outcome, e.Answers[0].Seq = "expired", 0
+		}},
+		{"a recovery expires a write of another shard", "L expired", func() {
+			entry(func(e *Entry) bool { return acrossARecovery(e, false) }).Answers[0].Outcome = "expired"
+		}},
 		{"an outbox forgets a write", "L owed", func() { entry(func(e *Entry) bool { return e.Boxed }).Owed = true }},
 		{"a read is stale", "L read", func() { l.Reads[0].AtLeast = l.Reads[0].Position + 1 }},
 		{"an imported record is missing", "L import", func() { delete(state("the end").Records, imported()) }},

@@ -71,8 +71,8 @@ type Answer struct {
 	Client               string
 	Seq                  uint64
 	Places               []Place
-	// PutBack is set if the outbox that gave it had been put back from a backup.
-	PutBack bool
+	// PutBack is set if the outbox that gave it had been put back from a backup, and Copied if the write is older than such a backup.
+	PutBack, Copied bool
 }
 
 // Place is a record's total and its history's length.
