@@ -84,7 +84,8 @@ The check's exceptions are narrower than these cases, so it meets them beyond th
 | 1813 | The one with `parts` and `fences` | 1. The farewell was lost on its way, just after its shard had opened. |
 | 2767, and 2878 unlinked | Those with `restore` and `fast` | 2. The older copy's own writes had raised its floor above the later write. |
 | 815 unlinked | `copy late sleep recover tables setback`, also with `dates` | 6 |
-| 2974 unlinked | `late sleep restore undo tables parts putback`, also with `dates` | The file's first result ever came just before the restore, and was saved after it, so no farewell seemed due. |
+
+That run also found [first-result-skips-a-farewell](first-result-skips-a-farewell.md), which is fixed.
 
 **Tried for the second case: a cancel if the record shows another copy's claim for an ended write.** [This patch](../runs/cancel-after-a-rivals-claim.patch) is for Go's machine as it was before it had any such cancel.
 It passed the order check in 300 seeds of each mix without that exception, for two writes of one home and two streams. It failed it at seed 874 of a mix with `putback`, where a recovery had lost the other copy's claim.

@@ -79,7 +79,7 @@ func (m *Machine) take(f *flight, i int, a *Answer) bool {
 		e.expired = true
 		return false
 	case a.Outcome == "APPLIED" || a.Outcome == "NOT_APPLIED" || a.Outcome == "EXPIRED" || a.Outcome == "INVALID":
-		e.answer = a
+		e.answer, e.answeredUnder = a, m.lineage
 		e.stream.stale = e.stream.stale || needsRecord(e)
 	default:
 		return false

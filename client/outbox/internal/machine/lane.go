@@ -34,6 +34,8 @@ type entry struct {
 	// These are about its present id. answer is the last word, and invalid a refusal of the write, which a cancel must bear out.
 	answer, invalid *Answer
 	expired         bool
+	// answeredUnder is the lineage at that last word. A device that is out of touch settles the write later, perhaps under another.
+	answeredUnder string
 	// cancelled says that this cancel has left a record.
 	cancelled bool
 	// resend says that one more copy may tell what a look-up could not: that a cancel was of an invalid write, or the values of its parts.

@@ -1,6 +1,7 @@
 package machine
 
 import (
+	"cmp"
 	"fmt"
 	"regexp"
 	"slices"
@@ -65,7 +66,7 @@ func (m *Machine) remember(e *entry) {
 		return
 	}
 	if len(m.ended) == 0 {
-		m.toldUnder = m.lineage
+		m.toldUnder = cmp.Or(e.answeredUnder, m.lineage)
 	}
 	s.through = max(s.through, e.Number)
 	if !slices.Contains(m.ended, s) {

@@ -93,6 +93,8 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 	play(t, 154, "copy late sleep recover restore relapse")
 	// In this, the order's check took a later search by the newer copy for that of the copy which sent the write.
 	play(t, 936, "copy late sleep forget restore old")
+	// In this, a file's first result was saved under a later lineage than it had come in, so no farewell seemed due.
+	play(t, 2974, "late sleep restore undo tables parts putback unlinked")
 }
 
 type seeded struct {

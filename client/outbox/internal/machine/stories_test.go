@@ -331,6 +331,23 @@ var stories = []story{
 		w.drain(second)
 		w.newDevice(backup).open()
 	}, "APPLIED,EXPIRED APPLIED APPLIED"},
+	{"first-result-before-a-restore", "A file's first result comes while the device is out of touch, and is saved only after a restore. It needs a farewell all the same.", func(w *world, d *device) {
+		d.scanOffline(here)
+		backup := d.copy()
+		for w.calls[Send] == 0 {
+			w.run(millisecond)
+		}
+		w.sleep(minute)
+		for !w.scans[0].everApplied {
+			w.run(millisecond)
+		}
+		w.run(20 * millisecond)
+		w.restore(0)
+		w.drain(minute)
+		d.open().scan(here)
+		w.drain(minute)
+		w.newDevice(backup).open()
+	}, "APPLIED,EXPIRED APPLIED"},
 	{"farewell-outlasts-a-restore", "The device is on while a restore runs, and its farewell's shard has no owner at first. The farewell is made once the cluster opens.", func(w *world, d *device) {
 		key, claims := d.keyApartFromClaims()
 		d.scanOffline(key)

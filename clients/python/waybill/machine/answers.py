@@ -90,7 +90,7 @@ def _take(m: State, flight: Flight, i: int, answer: Answer) -> bool:
         e.expired = True
         return False
     elif outcome in ("APPLIED", "NOT_APPLIED", "EXPIRED", "INVALID"):
-        e.answer = answer
+        e.answer, e.answered_under = answer, m.lineage
         e.record.stale = e.record.stale or e.needs_record(answer)
     else:
         return False

@@ -55,7 +55,7 @@ class Entry(Save):
 
     __slots__ = (
         "record", "home", "visits", "weight", "is_new", "claimed", "listed_seq", "listed_lineage", "given_up", "absent_under", "undoubted",
-        "answer", "invalid", "expired", "cancelled", "resend", "resends",
+        "answer", "answered_under", "invalid", "expired", "cancelled", "resend", "resends",
     )
 
     def __init__(self, w: Write, record: Record) -> None:
@@ -83,6 +83,8 @@ class Entry(Save):
         self.expired = False
         # That cancel has left a record.
         self.cancelled = False
+        # The lineage at its answer. A device that is out of touch settles the write later, perhaps under another.
+        self.answered_under = ""
         # One more copy may tell what a look-up could not: that a cancel was of an invalid write, or the values of its parts.
         self.resend = False
         # The look-ups that were passed over for those values.

@@ -31,7 +31,7 @@ def remember(m: State, e: Entry) -> None:
     if not m.has_file or not record.name.startswith(m.stream_prefix):
         return
     if not m.ended:
-        m.told_under = m.lineage
+        m.told_under = e.answered_under or m.lineage
     record.through = max(record.through, e.number)
     if record not in m.ended:
         m.ended, record.misses = [*m.ended, record][-_MAX_PAST:], 0

@@ -87,6 +87,7 @@ function take(m: Machine, f: Flight, l: Lane, e: Entry, a: Answer): boolean {
     return false;
   } else if (["APPLIED", "NOT_APPLIED", "EXPIRED", "INVALID"].includes(a.outcome)) {
     e.answer = a;
+    e.answeredUnder = m.lineage;
     e.stream.stale ||= needsRecord(e, a);
   } else {
     return false;

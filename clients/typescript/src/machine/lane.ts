@@ -65,6 +65,8 @@ export class Entry implements Write {
   expired = false;
   /** That cancel has left a record. */
   cancelled = false;
+  /** The lineage at its answer. A device that is out of touch settles the write later, perhaps under another. */
+  answeredUnder = "";
   /** One more copy may tell what a look-up could not: that a cancel was of an invalid write, or the values of its parts. */
   resend = false;
   /** The look-ups that were passed over for those values. */

@@ -38,12 +38,12 @@ export class Past {
   }
 
   /** This is for a write that has ended. */
-  remember({ stream: s, number }: Entry): void {
+  remember({ stream: s, number, answeredUnder }: Entry): void {
     if (this.m.config.past === undefined || !s.name.startsWith(this.m.streamPrefix())) {
       return;
     }
     if (this.ended.length === 0) {
-      this.#toldUnder = this.m.lineage;
+      this.#toldUnder = answeredUnder || this.m.lineage;
     }
     s.through = Math.max(s.through, number);
     if (!this.ended.includes(s)) {

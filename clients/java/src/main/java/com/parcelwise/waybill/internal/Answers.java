@@ -102,6 +102,7 @@ final class Answers {
             return false;
         } else if (answer.is("APPLIED") || answer.is("NOT_APPLIED") || answer.is("EXPIRED") || answer.is("INVALID")) {
             write.answer = answer;
+            write.answeredUnder = contact.lineage;
             write.record.stale |= write.needsRecord();
         } else {
             return false;

@@ -63,7 +63,7 @@ final class Past {
             return;
         }
         if (ended.isEmpty()) {
-            toldUnder = machine.contact.lineage;
+            toldUnder = write.answeredUnder.isEmpty() ? machine.contact.lineage : write.answeredUnder;
         }
         stream.through = Math.max(stream.through, write.number);
         if (!ended.contains(stream)) {

@@ -36,6 +36,8 @@ final class Pending extends Queued {
     boolean expired;
     /** That cancel has left a record. */
     boolean cancelled;
+    /** The lineage at its answer. A device that is out of touch settles the write later, perhaps under another. */
+    String answeredUnder = "";
     /** A look-up has found a cancel, which may be an earlier opening's. One more copy shows whether the write is invalid. */
     boolean resend;
 
