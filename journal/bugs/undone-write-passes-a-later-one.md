@@ -58,7 +58,7 @@ So the sign caused none of the rise that failed the test. The model drew its fau
 The bounds are now for *unlinked* dice, with which each turn's fault and each kind of call have streams of their own. They are the exact counts of the machine without this fix.
 
 **Its cost.** Nothing in daily use. After a restore or a recovery, while a farewell can't be made, the first write to each shard waits one round trip for each such stream, of 16 at most.
-In the model 0.15% more unsent writes expire, in two ways. The test counts each apart, with an exact bound of its own.
+In the model about 0.2% more unsent writes expire, in two ways. The test counts each apart, with an exact bound of its own. So its limits were loosened for this fix, by six writes in all: from 2,511 to 2,517.
 
 - An *older* copy of the file makes the cancel, and a newer copy is opened later. Its unsent writes of that stream and shard take the cancel for a sign, as in the story `cancel-misleads-a-newer-copy`.
   The older copy can't know of them, as the stream's record is out of reach. And a search does not tell which record it has found, so the newer copy can't tell the cancel from a write of its own.
