@@ -22,6 +22,7 @@ func TestStrangersCannotFillTheCatalogsPorts(t *testing.T) {
 	n1 := c.Node("n1")
 	own := c.nodeCertificate(c.KeysDir(), "n1")
 	for _, port := range []int{2, 3} {
+		c.awaitPort(n1, port)
 		stranger := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 9)}}
 		var silent []net.Conn
 		for range 2 * mostStrangers {
@@ -56,6 +57,7 @@ func TestTheCatalogsPortHoldsAnyNumberOfNodes(t *testing.T) {
 		require.NoError(t, response.Body.Close())
 		require.Equal(t, []int{2, http.StatusOK}, []int{response.ProtoMajor, response.StatusCode})
 	}
+	c.awaitPort(n1, 3)
 	var conns []*http.ClientConn
 	for range mostStrangers + 10 {
 		conn, err := dialer.NewClientConn(t.Context(), "https", portOf(n1, 3))

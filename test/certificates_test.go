@@ -37,11 +37,15 @@ func (c secured) opens(node *devcluster.Node, port int, certificate tls.Certific
 	return status == http.StatusOK
 }
 
-// requireShutOut first waits for each port to take the node's own certificate.
+// awaitPort waits for a port to take the node's own certificate. A node that finds the catalog down is ready before its member listens.
+func (c secured) awaitPort(node *devcluster.Node, port int) {
+	require.Eventually(c.t, func() bool { return c.opens(node, port, c.nodeCertificate(c.KeysDir(), node.Name)) }, patience, 20*time.Millisecond)
+}
+
 func (c secured) requireShutOut(certificate tls.Certificate, nodes ...*devcluster.Node) {
 	for _, node := range nodes {
 		for port := range nodesDoors {
-			require.Eventually(c.t, func() bool { return c.opens(node, port, c.nodeCertificate(c.KeysDir(), node.Name)) }, patience, 20*time.Millisecond)
+			c.awaitPort(node, port)
 			require.False(c.t, c.opens(node, port, certificate), "port %d of %s", port, node.Name)
 		}
 	}
@@ -53,6 +57,7 @@ func (c secured) holdOpen(node *devcluster.Node, certificate tls.Certificate) (r
 	config.Certificates = []tls.Certificate{certificate}
 	var works []func() bool
 	for port, path := range nodesDoors {
+		c.awaitPort(node, port)
 		conn, err := tls.Dial("tcp", portOf(node, port), config)
 		require.NoError(c.t, err)
 		c.t.Cleanup(func() { conn.Close() })
