@@ -5,7 +5,7 @@ import (
 	"errors"
 	"net"
 	"net/http"
-	"os"
+	"syscall"
 	"testing"
 	"time"
 
@@ -16,6 +16,14 @@ import (
 
 // mostStrangers is how many connections without a certificate each of the catalog's ports holds.
 const mostStrangers = 512
+
+// isOpenAndSilent asks the kernel. A read whose deadline passes before it begins would time out on a closed connection too.
+func isOpenAndSilent(t *testing.T, conn *net.TCPConn) bool {
+	socket, err := conn.SyscallConn()
+	require.NoError(t, err)
+	require.NoError(t, socket.Control(func(fd uintptr) { _, err = syscall.Read(int(fd), make([]byte, 1)) }))
+	return errors.Is(err, syscall.EAGAIN)
+}
 
 func TestStrangersCannotFillTheCatalogsPorts(t *testing.T) {
 	c := startSecuredWith(t, devcluster.Config{Nodes: 1})
@@ -35,8 +43,7 @@ func TestStrangersCannotFillTheCatalogsPorts(t *testing.T) {
 		require.Eventually(t, func() bool { return c.opens(n1, port, own) }, patience, 10*time.Millisecond)
 		held := 0
 		for _, conn := range silent {
-			require.NoError(t, conn.SetReadDeadline(time.Now().Add(time.Millisecond)))
-			if _, err := conn.Read(make([]byte, 1)); errors.Is(err, os.ErrDeadlineExceeded) {
+			if isOpenAndSilent(t, conn.(*net.TCPConn)) {
 				held++
 			}
 		}
