@@ -29,3 +29,6 @@ Someone who wrote none of these changes read each, and asked whether the test st
 | Two transcripts of farewells gain the cancel (b2b5560d) | As strict | We did not read their lines. Their stories demand the same results as before. |
 | Four planted bugs are caught by stories, and no longer by seeds (badeafca, 87c121ad, 9b3e3b9d) | As strict for those lines | Each edit is the same, and must still break a named promise. But **the random seeds had stopped finding them**, or did so too rarely, so these four no longer show that the seeds would find such a bug. |
 | `follow-up-ignores-a-lock` is hunted in format 9 (badeafca) | As strict | Format 10 defers a follow-up before that line, and has a planted bug for the deferred ones. |
+| The test of joiners as keepers follows a new rule (e312b730) | **Weaker, and now strict again** | It has seven sizes where it had two, but only counted the keepers. It again demands which nodes they are. |
+| The recorder's rule for expired writes (dd0ee450) | Stricter | Each exception is a part of an old one. |
+| The tests of the catalog's ports wait for them, and ask the kernel what is open (96623f0e, 0e14447a) | As strict | The bound is the same. No test there is about how soon a port listens. |

@@ -85,6 +85,9 @@ func TestJoinersBecomeKeepersOnlyIfTheOthersCanDoWithoutThem(t *testing.T) {
 			}
 		}
 		require.Len(t, m.Keepers.List, c.keepers, "%+v", c)
+		for i, keeper := range m.Keepers.List {
+			require.Equal(t, m.Nodes[i].ID, keeper.Node, "%+v", c)
+		}
 	}
 }
 
