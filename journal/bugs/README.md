@@ -8,6 +8,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [backup-lags-while-images-are-renewed](backup-lags-while-images-are-renewed.md)
 - [busy-scanners-catch-up-late](busy-scanners-catch-up-late.md)
 - [called-off-refill-bars-a-spare-node](called-off-refill-bars-a-spare-node.md)
+- [cancels-to-dead-shards-hold-a-sound-one](cancels-to-dead-shards-hold-a-sound-one.md)
 - [cold-page-reads-every-table](cold-page-reads-every-table.md)
 - [death-in-a-growth-leaves-no-keepers](death-in-a-growth-leaves-no-keepers.md)
 - [id-reused-on-another-shard](id-reused-on-another-shard.md)
@@ -301,6 +302,7 @@ Older bugs are in [the journal's index](../README.md#bugs).
 - [first-cursor-of-changes-skips](first-cursor-of-changes-skips.md)
 - [first-cursor-skips](first-cursor-skips.md)
 - [first-disks-of-format-2](first-disks-of-format-2.md)
+- [first-result-skips-a-farewell](first-result-skips-a-farewell.md)
 - [five-clocks-leap](five-clocks-leap.md)
 - [follow-blocks-the-way-back](follow-blocks-the-way-back.md)
 - [follow-keeps-an-unreadable-image](follow-keeps-an-unreadable-image.md)
