@@ -29,7 +29,7 @@ var plantedBugs = []struct {
 	},
 	{
 		"expired-write-issued-again", "machine/answers.py",
-		map[string]string{"e.answer = answer\n": "e.answer = answer = Answer('NOT_APPLIED', 'NEVER_ARRIVED') if m.latest() > e.seq + 5e6 else answer\n"},
+		map[string]string{"e.answer, e.answered_under =": "answer = Answer('NOT_APPLIED', 'NEVER_ARRIVED') if m.latest() > e.seq + 5e6 else answer; e.answer, e.answered_under ="},
 		"outbox-offline", `"16000", "4"`,
 	},
 	{
