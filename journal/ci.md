@@ -161,6 +161,7 @@ In `TestAShareOfTheSweep`, seed 19 misses "normal again" in one or two draws of 
 | 77c77402 | `TestConsoleSettlesADisputeAboutHostileText` | A notice moved the form between the measuring of its button and the click. With a notice that came and went, 6 of 100 clicks were lost. The page now aims and clicks in one step, and lost none of 500. |
 | 77c77402 | `TestAMergeOfCodedHeadsGivesWhatTheGeneralOneDoes` | In 4 runs of 300, none of its random cases had the row that it demands. Each case now has some, and it passed 1,800 runs. |
 | 042f2736 | Two tests of the catalog's ports, raced | They dialled before the port listened, and one took a closed connection for open if it was held up for a millisecond. |
+| f623a6bf | `TestPlantedBugsAreCaught/expired-write-issued-again`, every time | A fix had changed the line that it edits, and the edit is ported. Nothing else failed in that run of `--all`. |
 
 The tests of full disks and of the long log in `./test` passed 90 runs of 90 with nine clusters on one or two busy cores.
 With 27 clusters on one core, 13 runs failed. All 13 failed in their set-up, before any disk was full: `onSmallDisk` restarts a node on an empty disk,
